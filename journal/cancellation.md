@@ -166,7 +166,13 @@ tell it from a rollback. The other options were rejected by reasoning.
 | Gate the gateway's expirer in memory | A bank's cancellation takes another path, and a later leader must derive the gate again |
 | Fence only the holds from before the election | A bank can resend a transfer that the lost blocks sent, and then cancel it |
 
-A log below version 4 cannot hold the fence, and the activation does not add one for an earlier loss.
+A log below version 4 cannot hold the fence. A region that lost blocks at version 3 and then activated version 4
+could refund a hold that its destination had credited. Only a race prevented that: the activation must reach every region, and in three runs with
+real processes, through a third region, the alarm came first. The first idea was a third place that writes the fence: at the activation, if no
+checkpoint covers the last loss. But a cancellation can share the activation's block, releases before 0.3 marked no unproven election, and a
+checkpoint does not show that this peer has verified the head. So the activation itself now leaves every channel unconfirmed, as a rule of
+execution. The contract is that a channel of an upgraded ledger allows cancellation only after a confirmation. A leader whose head the peer has
+already accepted confirms in the next block, even in an outage. The cost falls on a region that changes its leader and activates in one outage.
 
 ## Limits
 

@@ -273,7 +273,7 @@ impl Ledger {
         if self.cross_region.administration.protocol_version < ProtocolVersion::V4
             && administration.protocol_version >= ProtocolVersion::V4
         {
-            self.cross_region.channels.iter_mut().for_each(|channel| channel.enable_expiry());
+            self.cross_region.channels.iter_mut().for_each(Channel::activate_cancellation);
         }
         self.cross_region.administration = Arc::new(administration);
         Ok(())

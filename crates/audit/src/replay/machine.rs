@@ -383,8 +383,14 @@ impl Machine {
         {
             self.resolve_alarm(approved.region);
         }
-        let defers_leaves = self.administration.protocol_version >= ProtocolVersion::V4;
-        self.channels.iter_mut().for_each(|channel| channel.defers_leaves = defers_leaves);
+        if self.administration.protocol_version >= ProtocolVersion::V4 {
+            // Only the activation finds a channel that does not defer its leaves.
+            let channels = self.channels.iter_mut().enumerate();
+            for (index, channel) in channels.filter(|(_, channel)| !channel.defers_leaves) {
+                channel.defers_leaves = true;
+                channel.needs_confirmation = index != self.region.index();
+            }
+        }
         Ok(())
     }
 

@@ -65,7 +65,8 @@ fn create_history() -> (History, CancellationMask) {
     let activation =
         AdminRequest { id: TransferId([0xb1; 16]), operator: CredentialId([1; 32]), action };
     let setup = [list_setup_requests(), vec![Request::Administer(Box::new(activation))]].concat();
-    history.execute_block(SG, setup, vec![set_mode(LinkMode::Autonomous)]);
+    let confirmation = Command::Control(Control::SetHeadConfirmed(FRA, true));
+    history.execute_block(SG, setup, vec![set_mode(LinkMode::Autonomous), confirmation]);
     let payee = create_account(FRA, 17, 1);
     history.execute_block(FRA, vec![Request::OpenAccount(payee, "EUR".parse().unwrap())], vec![]);
 
@@ -79,9 +80,7 @@ fn create_history() -> (History, CancellationMask) {
     let source = history.execute_block(SG, requests, vec![Command::ExpireHolds(vec![get_hold(2)])]);
     history.add_checkpoint(vec![Some(source), None]);
 
-    let confirmation = Command::Control(Control::SetHeadConfirmed(FRA, true));
-    let source =
-        history.execute_block(SG, vec![], vec![set_mode(LinkMode::Reconciling), confirmation]);
+    let source = history.execute_block(SG, vec![], vec![set_mode(LinkMode::Reconciling)]);
     history.add_checkpoint(vec![Some(source.clone()), None]);
     let mask = *history.get_view(SG).channels[FRA.index()].cancellations.masks.get_mask(0).unwrap();
     let holds = HoldBatch::decode(history.get_channel_batch(SG, Stream::Holds)).unwrap();
@@ -101,7 +100,7 @@ fn list_values(history: &History) -> Vec<Value> {
         ("cancellation", CANCELLATION),
         ("cancellation that is too late", (SG, 3, 1)),
         ("expiry", EXPIRY),
-        ("set head confirmed", (SG, 4, 1)),
+        ("set head confirmed", (SG, 1, list_setup_requests().len() as u32 + 2)),
         ("record of a head with cancellations", (FRA, 2, 0)),
         ("refusal of a cancelled hold", REFUSAL),
         ("skip", SKIP),

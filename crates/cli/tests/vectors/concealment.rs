@@ -26,7 +26,11 @@ fn create_history(secret: Hash) -> History {
         AdminRequest { id: TransferId([0xb1; 16]), operator: CredentialId([1; 32]), action };
     let setup = [list_setup_requests(), vec![Request::Administer(activation.into())]].concat();
     let link = LinkState { mode: LinkMode::Autonomous, ..LinkState::default() };
-    let controls = [Control::SetHeadSecret(secret), Control::SetLinkState(FRA, link)];
+    let controls = [
+        Control::SetHeadSecret(secret),
+        Control::SetLinkState(FRA, link),
+        Control::SetHeadConfirmed(FRA, true),
+    ];
     history.execute_block(SG, setup, controls.map(Command::Control).into());
     let transfers =
         [1, 2, 3].map(|number| create_transfer(number, create_account(FRA, 17, 1), 4711));

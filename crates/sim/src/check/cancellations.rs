@@ -28,6 +28,8 @@ pub(super) struct Unsent {
     open: Option<u64>,
     send_limit: Option<u64>,
     needs_confirmation: bool,
+    /// The height of the last block that confirmed the region's head.
+    confirmed_height: u64,
 }
 
 impl Unsent {
@@ -98,6 +100,14 @@ impl Checker {
         })
     }
 
+    pub(super) fn apply_activation(&mut self, region: RegionId, version: ProtocolVersion) {
+        if self.get_version(region) < ProtocolVersion::V4 && version >= ProtocolVersion::V4 {
+            let channels = self.channels[region.index()].iter_mut();
+            channels.for_each(|channel| channel.unsent.needs_confirmation = true);
+        }
+        self.chains[region.index()].activated_version = version;
+    }
+
     pub(super) fn apply_link_control(&mut self, region: RegionId, control: &Control) {
         let channels = &mut self.channels[region.index()];
         match *control {
@@ -105,7 +115,11 @@ impl Checker {
                 channels[peer.index()].unsent.send_limit = state.get_send_limit();
             }
             Control::SetHeadConfirmed(peer, is_confirmed) => {
-                channels[peer.index()].unsent.needs_confirmation = !is_confirmed;
+                let unsent = &mut channels[peer.index()].unsent;
+                unsent.needs_confirmation = !is_confirmed;
+                if is_confirmed {
+                    unsent.confirmed_height = self.chains[region.index()].headers.len() as u64 + 1;
+                }
                 self.coverage.count_if(is_confirmed, Counter::HeadConfirmedAfterRestore);
             }
             _ => {}
@@ -180,14 +194,15 @@ impl Checker {
                 }
                 (RequestResult::TooLate(status), Some(record)) => {
                     self.coverage.count_if(status == Status::Held, Counter::CancellationTooLate);
-                    // Only a confirmation after a restore makes a hold cancellable again.
+                    // Only a later confirmation makes a hold cancellable again.
                     let is_final = match (record.outcome, hold) {
                         (Outcome::Held { sequence }, Some(hold))
                             if !self.was_restored(at.region) =>
                         {
                             let destination = hold.transfer.credit_account.region();
                             let channel = &self.channels[at.region.index()][destination.index()];
-                            !channel.can_cancel(sequence) && cancellation.is_none()
+                            channel.unsent.confirmed_height > at.height
+                                || (!channel.can_cancel(sequence) && cancellation.is_none())
                         }
                         _ => true,
                     };

@@ -36,7 +36,7 @@ impl Checker {
                 self.coverage.count(Counter::KeyRotated)
             }
             &AdminAction::ActivateProtocolVersion(version) => {
-                self.chains[region.index()].activated_version = version;
+                self.apply_activation(region, version);
             }
             AdminAction::ApproveReadmission(request) => {
                 let chain = &mut self.chains[region.index()];

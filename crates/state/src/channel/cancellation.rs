@@ -19,9 +19,11 @@ impl Channel {
         self.unsent.needs_confirmation = !is_confirmed;
     }
 
-    /// Records the last deadline in the open channel batch, at the activation of version 4. Earlier
-    /// versions record none, and have all other holds in the tree.
-    pub fn enable_expiry(&mut self) {
+    /// Applies the activation of version 4. An earlier version cannot record that blocks may be lost,
+    /// so the channel starts unconfirmed. It also records no deadline, and has all holds but those
+    /// of the open channel batch in the tree.
+    pub fn activate_cancellation(&mut self) {
+        self.unsent.needs_confirmation = self.peer != self.region;
         let open = &self.open_holds;
         let index = open.transfers.iter().rposition(|transfer| transfer.deadline_ms.is_some());
         self.unsent.last_deadline_sequence = index.map(|index| open.first_sequence + index as u64);

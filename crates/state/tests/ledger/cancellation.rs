@@ -279,6 +279,31 @@ fn released_versions_add_a_full_channel_batch_to_the_tree_and_cancel_nothing() {
     }
 }
 
+fn activate_version_4(region: &mut TestRegion, command_number: u8) {
+    let (id, operator) = (TransferId([command_number; 16]), Default::default());
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+    let request = Request::Administer(AdminRequest { id, operator, action }.into());
+    assert_eq!(region.submit(request), Outcome::Settled);
+}
+
+#[test]
+fn activation_of_version_4_refunds_no_hold_until_the_head_is_confirmed() {
+    let mut a = create_region(ProtocolVersion::V3);
+    set_link(&mut a, LinkMode::Autonomous, 0);
+    let old = hold(&mut a, Some(1500));
+    a.time_ms = 2000;
+    activate_version_4(&mut a, 1);
+    // A bank can resend a transfer that a lost block has sent.
+    let new = hold(&mut a, None);
+    a.apply(Command::ExpireHolds(vec![old.clone()]));
+    assert_eq!([&old, &new].map(|hold| cancel(&mut a, hold)), [TOO_LATE; 2]);
+    assert_eq!(a.get_balance(0), (998, 2));
+
+    a.apply(Command::Control(Control::SetHeadConfirmed(B, true)));
+    activate_version_4(&mut a, 2);
+    assert_eq!([&old, &new].map(|hold| cancel(&mut a, hold)), [Outcome::Settled; 2]);
+}
+
 #[test]
 fn activation_of_version_4_enables_the_expiry_of_the_open_channel_batch() {
     let mut a = create_region(ProtocolVersion::V3);
@@ -288,9 +313,8 @@ fn activation_of_version_4_enables_the_expiry_of_the_open_channel_batch() {
     assert!(!get_view(&a).has_deadlines);
 
     a.time_ms = 2000;
-    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
-    let request = AdminRequest { id: TransferId([1; 16]), operator: Default::default(), action };
-    assert_eq!(a.submit(Request::Administer(request.into())), Outcome::Settled);
+    activate_version_4(&mut a, 1);
+    a.apply(Command::Control(Control::SetHeadConfirmed(B, true)));
     a.add_signing_point();
     assert_eq!(get_view(&a).overdue_holds, holds[..1]);
 

@@ -300,6 +300,8 @@ fn both_sides_report_any_period_exactly() {
             if round == 45 {
                 first_exact_sequence = first_exact_sequence.min(model.holds.len());
                 model.send_block(vec![create_activation(ProtocolVersion::V4)]);
+                let commands = vec![Command::Control(Control::SetHeadConfirmed(REGIONS[1], true))];
+                model.source.execute(Block { commands, ..Block::default() });
             }
             if round == 90 || round == 100 {
                 let unix_ms = model.time.unix_ms * 3 / 4;
