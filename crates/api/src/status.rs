@@ -257,6 +257,10 @@ pub struct Link {
     pub autonomous_entries: u64,
     /// The operator's limit on incoming transfers, if one is in force.
     pub drain_limit: Option<crate::DrainLimit>,
+    /// Whether no hold is cancelled or expires until the other region has accepted this one's head,
+    /// as after a restore, a power loss or the activation of protocol version 4.
+    #[serde(default)]
+    pub needs_head_confirmation: bool,
 }
 
 impl Link {

@@ -60,6 +60,12 @@ impl Renderer {
                  account's region, after its outcome is known",
             ),
             RequestResult::TooLate(status) => (ProblemCode::TooLate, describe_lateness(status)),
+            RequestResult::HeadUnconfirmed => (
+                ProblemCode::TooLate,
+                "this region cannot know whether it has sent the hold, after a restore, a power \
+                 loss or the activation of protocol version 4; it cancels and expires no hold \
+                 until the credit account's region has accepted its head",
+            ),
         };
         let Error(error) = Error::for_field(code, "id", &id, detail);
         api::BatchResult::Failed { id, error }
@@ -245,8 +251,7 @@ fn describe_lateness(status: Status) -> &'static str {
     match status {
         Status::Held => {
             "the hold may have been sent, so the credit account's region decides it; it stays held \
-             until then. That includes every hold after a restore or a power loss of this region, \
-             until the other region has confirmed that no block was lost"
+             until then"
         }
         Status::Settled => "the transfer is settled",
         Status::Refunded(_) => {

@@ -43,6 +43,8 @@ pub enum CancellationStatus {
     Accepted(Status, Position),
     /// The payment may have been sent, or has ended otherwise. This is its status.
     TooLate(Status),
+    /// The payment is held, and a block that the region has lost may have sent it.
+    HeadUnconfirmed,
     /// The sender has no such payment from this region.
     NotFound,
     /// The request names no single payment, for this cause.
@@ -61,6 +63,12 @@ impl CancellationStatus {
             Self::TooLate(Status::Held) => {
                 ("PTNA", "too late: the payment may have been sent, so its destination decides it".into())
             }
+            Self::HeadUnconfirmed => (
+                "PTNA",
+                "the region cannot know whether it has sent the payment, after a restore, a power \
+                 loss or an upgrade; it cancels nothing until the destination has accepted its head"
+                    .into(),
+            ),
             Self::TooLate(Status::Settled) => ("NARR", "too late: the payment has settled".into()),
             Self::TooLate(Status::Refunded(reason) | Status::Rejected(reason)) => {
                 ("ARDT", format!("the payment was not made, and the sender has the money: {}", reason.as_str()))

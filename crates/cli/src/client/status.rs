@@ -84,7 +84,8 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
         let unknown_rows = overview.unknown_links.iter().map(format_unknown_link);
         let table =
             format_table(header, overview.links.iter().map(format_link).chain(unknown_rows));
-        sections.push(table + &format_blocked_reasons(&overview.links));
+        let reasons = format_blocked_reasons(&overview.links);
+        sections.push(table + &reasons + &format_unconfirmed_heads(&overview.links));
     }
     let mut rows = Vec::new();
     for (region, replicas) in &overview.regions {
@@ -166,6 +167,16 @@ fn format_blocked_reasons(links: &[LinkSummary]) -> String {
             Some(format!("No transfer passes from {source} to {destination}: {reason}.\n"))
         });
     lines.collect()
+}
+
+fn format_unconfirmed_heads(links: &[LinkSummary]) -> String {
+    let format_line = |LinkSummary { source, destination, .. }: &LinkSummary| {
+        format!(
+            "No hold from {source} to {destination} is cancelled or expires until {destination} \
+             has accepted the head of {source}.\n"
+        )
+    };
+    links.iter().filter(|summary| summary.link.needs_head_confirmation).map(format_line).collect()
 }
 
 fn format_replica(region: &str, replica: &ReplicaReport) -> [String; 7] {

@@ -222,12 +222,27 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
     let restore = format!("backup restore backup --config {config} --move-aside --whole-region");
     cluster.run_json(&restore).await;
     cluster.restart_replicas(&replicas).await;
-    assert!(cancel(&cluster, old.id).await.unwrap_err().has_code(ProblemCode::TooLate));
+    let error = cancel(&cluster, old.id).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::TooLate), "{error}");
+    assert!(error.to_string().contains("has accepted its head"), "{error}");
+    assert!(cluster.get_link("sg", "fra").await.needs_head_confirmation);
+    let expected_line = "No hold from sg to fra is cancelled or expires";
+    assert!(cluster.run_text("status").await.contains(expected_line));
+    let message = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'><FIToFIPmtCxlReq>\
+         <Assgnmt><Id>C</Id></Assgnmt><Undrlyg><TxInf><OrgnlClrSysRef>{}</OrgnlClrSysRef></TxInf>\
+         </Undrlyg></FIToFIPmtCxlReq></Document>",
+        old.id.simple()
+    );
+    let report = cluster.get_owner(PAYER).send_iso20022("sg", message).await.unwrap();
+    let report = String::from_utf8_lossy(&report);
+    assert!(report.contains("PTNA") && report.contains("after a restore"), "{report}");
 
     cluster.controller.heal(None, false).await.unwrap();
     assert_eq!(cluster.wait_until_final(&old).await, (Settled, None));
     wait_for_mode(&cluster, LinkMode::Connected).await;
     cut_link(&cluster).await;
+    assert!(!cluster.run_text("status").await.contains(expected_line));
     let new = build_transfer(PAYER, PAYEE, 20);
     cluster.send_transfer(&new).await;
     assert_outcome(&cancel(&cluster, new.id).await.unwrap(), Refunded, Some(Reason::Cancelled));

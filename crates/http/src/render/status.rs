@@ -199,6 +199,7 @@ fn render_link(
         oldest_held_age_ms: link.oldest_held_age_ms.filter(|_| buffered_count > 0),
         autonomous_entries: link.state.autonomous_entries,
         drain_limit: link.drain_limit.map(render_drain_limit),
+        needs_head_confirmation: link.needs_head_confirmation,
     }
 }
 

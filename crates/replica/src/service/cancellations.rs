@@ -88,10 +88,14 @@ fn acknowledge(
         let Some(event) = event else { continue };
         let status = reader.get_status(event)?;
         results[index] = RequestResult::TooLate(status);
-        if let Some(hold) = get_hold(event)
-            && let Some(position) = reader.find_cancellation(&hold.transfer, hold.sequence)?
-        {
+        let Some(hold) = get_hold(event) else { continue };
+        if let Some(position) = reader.find_cancellation(&hold.transfer, hold.sequence)? {
             cancellations.push((position, index, status));
+            continue;
+        }
+        let channel = reader.get_cancellations(&hold.transfer);
+        if channel.needs_confirmation && hold.sequence >= channel.sendable_count {
+            results[index] = RequestResult::HeadUnconfirmed;
         }
     }
     cancellations.sort_unstable_by_key(|&(position, index, _)| (position, index));

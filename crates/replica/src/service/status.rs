@@ -116,6 +116,10 @@ impl<P: Ports> Service<P> {
             buffered_amounts: sum_buffered_amounts(&view.channels[region.index()]),
             max_buffered_count: link_settings.max_buffered_count,
             drain_limit: view.administration.get_drain_limit(region, now_ms.max(ledger_ms)),
+            // An alarm has stopped the channel for good, so no confirmation is due.
+            needs_head_confirmation: view.channels[region.index()].cancellations.needs_confirmation
+                && peer.alarm.is_none()
+                && view.peers[context.region().index()].alarm.is_none(),
         });
         links.collect()
     }

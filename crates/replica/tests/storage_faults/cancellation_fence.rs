@@ -7,7 +7,7 @@ use zledger_types::{BankId, Control, Reason, RegionId, TransferId};
 use crate::region::{Region, build_transfer, get_account};
 
 const HOLD_NUMBER: usize = 1 << 20;
-const CANCELLED: Status = Status::Refunded(Reason::Cancelled);
+const CANCELLED: Option<Status> = Some(Status::Refunded(Reason::Cancelled));
 
 /// Returns a region of three replicas with one hold that is not in its channel's tree.
 fn create_region_with_unsent_hold() -> Region {
@@ -29,25 +29,30 @@ fn restart_leader(region: &mut Region) {
     region.run_for(3000);
 }
 
-/// Requests the hold's cancellation, and returns its status afterwards.
-fn cancel_hold(region: &mut Region) -> Status {
+/// Requests the hold's cancellation, and returns its status afterwards, or `None` if it is refused
+/// for the unconfirmed head.
+fn cancel_hold(region: &mut Region) -> Option<Status> {
     region.wait_until("all are ready", |it| it.list_indexes().all(|index| it.is_ready(index)));
     let (service, id) = (region.get_service(0), TransferId((HOLD_NUMBER as u128).to_le_bytes()));
     let request =
         service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
-    match region.run_to_completion(request).unwrap().results[0] {
-        RequestResult::Recorded { status, .. } | RequestResult::TooLate(status) => status,
+    let status = match region.run_to_completion(request).unwrap().results[0] {
+        RequestResult::Recorded { status, .. } => Some(status),
+        RequestResult::HeadUnconfirmed => None,
         ref result => panic!("unexpected result {result:?}"),
-    }
+    };
+    assert_eq!(region.get_status(0).links[0].needs_head_confirmation, status.is_none());
+    assert_eq!(region.get_status(0).links[0].refunded_count, u64::from(status.is_some()));
+    status
 }
 
 #[test]
 fn unproven_election_disables_cancellation_until_the_head_is_confirmed() {
     let mut region = create_region_with_unsent_hold();
     cut_all_power(&mut region);
-    assert_eq!(cancel_hold(&mut region), Status::Held);
+    assert_eq!(cancel_hold(&mut region), None);
     restart_leader(&mut region);
-    assert_eq!(cancel_hold(&mut region), Status::Held);
+    assert_eq!(cancel_hold(&mut region), None);
 
     let leader = region.wait_for_leader();
     let confirmation = Control::SetHeadConfirmed(RegionId(1), true);
@@ -66,7 +71,7 @@ fn next_leader_records_the_fence_that_its_predecessor_did_not() {
     region.run_for(500);
     region.start(region.get_status(0).leader.unwrap().into());
     region.machines.iter_mut().for_each(|machine| machine.is_executor_stalled = false);
-    assert_eq!(cancel_hold(&mut region), Status::Held);
+    assert_eq!(cancel_hold(&mut region), None);
 }
 
 #[test]

@@ -210,6 +210,16 @@ impl Checker {
                     is_final
                         && (heights.iter().any(|&height| self.get_status(record, height) == status))
                 }
+                (RequestResult::HeadUnconfirmed, Some(record)) => {
+                    let unsent = hold.map(|hold| {
+                        let destination = hold.transfer.credit_account.region();
+                        &self.channels[at.region.index()][destination.index()].unsent
+                    });
+                    unsent
+                        .is_some_and(|it| it.needs_confirmation || it.confirmed_height > at.height)
+                        && (record.position.height > at.height
+                            || self.get_status(record, at.height) == Status::Held)
+                }
                 _ => false,
             };
             require!(is_valid, Acknowledgement, "the cancellation of {key:?} got {result:?}");

@@ -55,6 +55,9 @@ pub enum RequestResult {
     Conflict,
     /// The transfer to cancel may have been sent, or has ended otherwise. This is its current status.
     TooLate(Status),
+    /// The transfer to cancel is held and unsent in this chain, but a lost block may have sent it.
+    /// See [`needs_confirmation`](crate::view::CancellationView::needs_confirmation).
+    HeadUnconfirmed,
     /// The region has not ordered the transfer to cancel.
     NotFound,
 }

@@ -102,6 +102,8 @@ pub struct LinkStatus {
     pub max_buffered_count: u64,
     /// The operator's limit on the transfers from the region.
     pub drain_limit: Option<crate::DrainLimit>,
+    /// See [`needs_confirmation`](crate::view::CancellationView::needs_confirmation).
+    pub needs_head_confirmation: bool,
 }
 
 /// The condition of a replica's data directory.

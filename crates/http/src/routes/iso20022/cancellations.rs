@@ -42,6 +42,7 @@ pub(super) async fn cancel_payments<B: Backend>(
                 CancellationStatus::Accepted(status, position)
             }
             RequestResult::TooLate(status) => CancellationStatus::TooLate(status),
+            RequestResult::HeadUnconfirmed => CancellationStatus::HeadUnconfirmed,
             RequestResult::NotFound | RequestResult::Conflict => CancellationStatus::NotFound,
         };
     }

@@ -157,6 +157,7 @@ impl Backend for MemoryBackend {
             buffered_amounts: [("EUR".parse().unwrap(), 12_550)].into(),
             max_buffered_count: 100,
             drain_limit: None,
+            needs_head_confirmation: false,
         };
         ReplicaStatus {
             region: self.signer.region,
