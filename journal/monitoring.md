@@ -92,6 +92,10 @@ A resend of a recorded id got `unavailable` from such a replica. That is true of
 "unpaid", so it is `outcome_unknown` now. A replica that lacks the record cannot know, so the rule stays that a
 refusal does not resolve an earlier unknown outcome.
 
+A return, a cancellation and an ISO 20022 write read before they submit, so they missed that rule. Their transfer ids follow from
+the history, so a probe of the log would need a second, non-linearizable copy of each lookup. They now get `outcome_unknown` whenever
+the replica has no leader. The cost is that a first attempt gets it too, and a client resends after either code.
+
 ## One silent replica
 
 The console joined all requests of a poll, so a paused follower delayed every figure by the 10 s of its `/metrics`

@@ -260,6 +260,17 @@ impl<B: Backend> Service<B> {
         self.run_job(item_count, move || Ok(encode_json(&render(&renderer)?))).await
     }
 
+    /// Classifies the `error` of a write that must read the history to recognize a resend. Without
+    /// a leader it cannot, and the sender must not conclude that an earlier copy had no effect.
+    pub fn mark_possible_resend(&self, error: impl Into<Error>) -> Error {
+        let Error(problem) = error.into();
+        if problem.code != ProblemCode::Unavailable || self.backend.get_leader().is_some() {
+            return Error(problem);
+        }
+        let detail = format!("an earlier copy may have taken effect, and {}", problem.detail);
+        Error::new(ProblemCode::OutcomeUnknown, detail)
+    }
+
     /// Runs a large job on a blocking thread. A full batch takes milliseconds, for which it would
     /// otherwise delay every request that shares its worker thread.
     pub async fn run_job<Output: Send + 'static>(

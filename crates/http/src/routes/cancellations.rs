@@ -40,7 +40,8 @@ pub(crate) async fn cancel_transfer<B: Backend>(
     let (id, mode) = (parse_transfer_id(&id)?, ReceiptMode::Individual);
     let bank = service.validate(principal, |service| service.resolve_sender(None)).await?;
     let acknowledgement =
-        service.backend.cancel_transfers(credential, bank, vec![id], mode).await?;
+        (service.backend.cancel_transfers(credential, bank, vec![id], mode).await)
+            .map_err(|error| service.mark_possible_resend(error))?;
     let result = service.renderer.render_result(Uuid::from(id), &acknowledgement, 0, mode);
     Ok(encode_json(&result.into_result().map_err(Error)?))
 }
@@ -65,7 +66,8 @@ pub(crate) async fn cancel_transfers<B: Backend>(
     let (bank, ids) = service.parse_body(principal, body, validate).await?;
     let keys = ids.iter().copied().map(TransferId::from).collect();
     let (mode, permit) = service.reserve_batch_reply(principal, ids.len(), query.receipts)?;
-    let acknowledgement = service.backend.cancel_transfers(credential, bank, keys, mode).await?;
+    let acknowledgement = (service.backend.cancel_transfers(credential, bank, keys, mode).await)
+        .map_err(|error| service.mark_possible_resend(error))?;
     let reply = service.render_reply(ids.len(), move |renderer| {
         Ok(renderer.render_batch(ids, &acknowledgement, mode))
     });

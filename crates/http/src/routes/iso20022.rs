@@ -81,10 +81,12 @@ pub(crate) async fn send_message<B: Backend>(
     let permit =
         service.pools.reserve_reply(Share::Role(principal), estimate_memory_bytes(&body))?;
     let encode_receipts = |receipts: Vec<Receipt>| receipts.iter().map(encode_base64).collect();
+    let mark_possible_resend = |error: Error| service.mark_possible_resend(error);
     let encode_document: Encoder = if let Some(case) = case {
         let (transactions, receipts) = match body {
             Ok(Body::Cancellations(cancellations)) => {
-                split_response(cancel_payments(&service, credential, bank, cancellations).await?)
+                let result = cancel_payments(&service, credential, bank, cancellations).await;
+                split_response(result.map_err(mark_possible_resend)?)
             }
             body => (Err(body.expect_err("only a camt.056 has a case")), Vec::new()),
         };
@@ -95,10 +97,12 @@ pub(crate) async fn send_message<B: Backend>(
     } else {
         let (transactions, receipts) = match body {
             Ok(Body::Payments(payments)) => {
-                split_response(settle_payments(&service, credential, bank, payments).await?)
+                let result = settle_payments(&service, credential, bank, payments).await;
+                split_response(result.map_err(mark_possible_resend)?)
             }
             Ok(Body::Returns(returns)) => {
-                split_response(return_payments(&service, credential, bank, returns).await?)
+                let result = return_payments(&service, credential, bank, returns).await;
+                split_response(result.map_err(mark_possible_resend)?)
             }
             Ok(Body::StatusQueries(queries)) => {
                 split_response(respond_to_queries(&service, bank, queries).await?)

@@ -39,7 +39,8 @@ pub(crate) async fn return_transfer<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::SendTransfer)?;
     let request = service.parse_body(principal, body, validate_return).await?;
-    let original = read_original(&service, principal, &id, &query).await?;
+    let original = (read_original(&service, principal, &id, &query).await)
+        .map_err(|error| service.mark_possible_resend(error))?;
     let (account, currency) = (original.transfer.credit_account, original.transfer.currency);
     if !can_access_account(principal, account) {
         let detail = format!("only bank {}, which it credits, may return it", account.bank());
@@ -55,7 +56,8 @@ pub(crate) async fn return_transfer<B: Backend>(
     let return_id = request.content.return_id.clone();
     let submission = ReturnSubmission { cursor, request, unrecorded_rejection: None };
     let (results, receipts) =
-        service.record_returns(credential, account.bank(), vec![submission]).await?;
+        (service.record_returns(credential, account.bank(), vec![submission]).await)
+            .map_err(|error| service.mark_possible_resend(error))?;
     match &results[0] {
         ReturnResult::Recorded(record) => {
             let api::Transfer { id, status, reason, position, receipt, .. } =

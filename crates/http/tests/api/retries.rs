@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
+use zledger_client::{Client, ClientConfig, Error, Method, api::ProblemCode};
 use zledger_types::BankId;
 use zledger_types::service::ServiceError;
 
@@ -71,6 +71,37 @@ async fn pinned_client_makes_one_attempt_and_classifies_it() {
     let client = cluster.create_client("bank-1").pin_replica("sg", 2).unwrap();
     let result = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn write_that_reads_first_has_an_unknown_outcome_without_a_leader() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1").pin_replica("sg", 1).unwrap();
+    let id = client.send_transfer(&build_transfer("sg:1:1", "sg:1:2")).await.unwrap().id;
+    let cancellation = "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'>\
+        <FIToFIPmtCxlReq><Assgnmt><Id>C</Id></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId>\
+        </TxInf></Undrlyg></FIToFIPmtCxlReq></Document>";
+    let writes = [
+        (format!("/v1/transfers/{id}/cancel"), String::new()),
+        ("/v1/cancellations/batch".to_owned(), format!(r#"{{"items": [{{"id": "{id}"}}]}}"#)),
+        (
+            format!("/v1/transfers/{id}/returns"),
+            r#"{"return_id": "R", "amount": "1", "currency": "EUR"}"#.to_owned(),
+        ),
+        ("/v1/iso20022".to_owned(), include_str!("../../../../examples/pacs.008.xml").to_owned()),
+        ("/v1/iso20022".to_owned(), include_str!("../../../../examples/pacs.004.xml").to_owned()),
+        ("/v1/iso20022".to_owned(), cancellation.to_owned()),
+    ];
+    cluster.lock_state("sg").are_reads_unavailable = true;
+    for leader in [Some(0), None] {
+        cluster.lock_state("sg").leader = leader;
+        for (path, body) in &writes {
+            let request = client.send_raw_request("sg", Method::POST, path, body.clone());
+            let error = request.await.expect_err(body);
+            assert!(error.to_string().contains("the read timed out"), "{path} {body}: {error}");
+            assert_eq!(error.is_outcome_unknown(), leader.is_none(), "{path} {body}: {error}");
+        }
+    }
 }
 
 #[tokio::test]

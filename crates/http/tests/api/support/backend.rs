@@ -37,6 +37,8 @@ pub struct RegionState {
     pub submissions: Vec<u8>,
     /// The results of the next submissions. `UnknownOutcome` is returned after recording.
     pub failures: VecDeque<ServiceError>,
+    /// Whether the reads of settings and of transfers by id fail.
+    pub are_reads_unavailable: bool,
     /// How long each submission takes.
     pub submission_delay: std::time::Duration,
     /// While this is set, its bank's submissions wait.
@@ -64,6 +66,13 @@ pub struct MemoryBackend {
 impl MemoryBackend {
     fn lock_state(&self) -> MutexGuard<'_, RegionState> {
         self.state.lock().unwrap()
+    }
+
+    fn check_read(&self) -> Result<(), ServiceError> {
+        match self.lock_state().are_reads_unavailable {
+            true => Err(ServiceError::Unavailable("the read timed out".into())),
+            false => Ok(()),
+        }
     }
 
     fn record_requests(&self, requests: Vec<Request>) -> Result<Acknowledgement, ServiceError> {
@@ -190,6 +199,7 @@ impl Backend for MemoryBackend {
     }
 
     async fn read_settings(&self) -> Result<RegionSettings, ServiceError> {
+        self.check_read()?;
         Ok(RegionSettings { administration: self.get_administration(), ..Default::default() })
     }
 
@@ -359,6 +369,7 @@ impl Backend for MemoryBackend {
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
+        self.check_read()?;
         let state = self.lock_state();
         Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
     }
