@@ -106,8 +106,17 @@ async fn check_wait_for_current_disks(rollback: Rollback) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_disks_keep_their_logs()
 {
+    check_false_attestations(Rollback::DataDirectory).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn region_that_resumed_on_false_attestations_of_undetected_rollbacks_accepts_no_write() {
+    check_false_attestations(Rollback::Machine).await;
+}
+
+async fn check_false_attestations(rollback: Rollback) {
     let cluster = start_cluster().await;
-    let (replicas, _) = reboot_with_two_old_disks(&cluster, Rollback::DataDirectory).await;
+    let (replicas, _) = reboot_with_two_old_disks(&cluster, rollback).await;
     cluster.kill_replicas(&replicas[6..]).await;
     for replica in &replicas[2..6] {
         wait_for_value("the replica runs", async || cluster.get_replica_status(replica).await)

@@ -3,7 +3,7 @@
 use zledger_storage::MemoryDisk;
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, remove_files};
-use crate::region::{Region, assert_waiting};
+use crate::region::{RESTORES, Region, Restore, assert_waiting};
 
 /// Returns the disks of a cluster with more elections and blocks, and the cluster that replaced it.
 fn create_cluster_twice(replica_count: u8) -> (Vec<MemoryDisk>, Region) {
@@ -20,12 +20,6 @@ fn create_cluster_twice(replica_count: u8) -> (Vec<MemoryDisk>, Region) {
     region.send_transfers(300);
     (disks, region)
 }
-
-type Restore = fn(&mut Region, usize, MemoryDisk);
-
-/// Restores a data directory with and without the commit index that shows it.
-const RESTORES: [Restore; 2] =
-    [|region, index, disk| region.machines[index].disk = disk, Region::restore_machine];
 
 fn reboot_with_disks(region: &mut Region, disks: &[MemoryDisk], restore_disk: Restore) {
     region.list_indexes().for_each(|index| region.cut_power(index, 0));

@@ -117,6 +117,12 @@ pub struct Region {
     positions: Vec<Position>,
 }
 
+pub type Restore = fn(&mut Region, usize, MemoryDisk);
+
+/// Restores a data directory with and without the commit index that shows it.
+pub const RESTORES: [Restore; 2] =
+    [|region, index, disk| region.machines[index].disk = disk, Region::restore_machine];
+
 pub fn get_account(region: u8, number: u64) -> AccountId {
     AccountId::new(RegionId(region), BankId(1), number).unwrap()
 }

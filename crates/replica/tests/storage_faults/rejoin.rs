@@ -6,7 +6,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{AuditTree, DiskAttestation, DiskStatement, RegionId};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
-use crate::region::{Region, assert_waiting};
+use crate::region::{RESTORES, Region, assert_waiting};
 
 #[test]
 fn power_cut_on_all_seven_replicas_loses_no_acknowledged_transfer() {
@@ -49,7 +49,10 @@ fn check_forgetful_replica_stays_behind(corruption: impl FnOnce(&mut Region, Mem
 
 #[test]
 fn detected_rollback_survives_a_reboot() {
-    check_forgetful_replica_stays_behind(|region, backup| region.machines[0].disk = backup);
+    // Without the commit index beside the key, only the watermark shows the rollback.
+    for restore_disk in RESTORES {
+        check_forgetful_replica_stays_behind(|region, backup| restore_disk(region, 0, backup));
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use zledger_types::service::ServiceError;
 use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments};
-use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
+use crate::region::{LOG_OPTIONS, RESTORES, Region, Restore, build_transfer, get_account};
 
 const REGIONS_WAIT: &str = "the other regions to confirm";
 
@@ -47,14 +47,14 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
 
 /// Returns a region in which replicas 2 to 6 have resumed on false attestations, without 200
 /// transfers that the stopped replicas 0 and 1 have.
-fn lose_history() -> Region {
+fn lose_history(restore_disk: Restore) -> Region {
     let mut region = Region::create(7, 4);
     let backups = [2, 3].map(|index| (index, region.machines[index].disk.deep_copy()));
     (4..7).for_each(|index| region.kill(index));
     region.send_transfers(200);
     region.run_for(2000);
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
+    backups.into_iter().for_each(|(index, disk)| restore_disk(&mut region, index, disk));
     for index in 2..7 {
         region.start(index);
         attest_disk(&region, index);
@@ -77,7 +77,10 @@ fn read_log(disk: &MemoryDisk) -> Vec<zledger_consensus::Entry> {
 
 #[test]
 fn late_replica_keeps_its_conflicting_log_and_is_not_told_to_erase_it() {
-    let mut region = lose_history();
+    RESTORES.into_iter().map(lose_history).for_each(check_late_replica_keeps_its_log);
+}
+
+fn check_late_replica_keeps_its_log(mut region: Region) {
     let expected = read_log(&region.machines[0].disk);
     for seed in 0..2 {
         region.start(0);
@@ -96,7 +99,10 @@ fn late_replica_keeps_its_conflicting_log_and_is_not_told_to_erase_it() {
 
 #[test]
 fn late_replica_repairs_its_log_only_from_the_same_history() {
-    let mut region = lose_history();
+    RESTORES.into_iter().map(lose_history).for_each(check_late_replica_waits_for_repair);
+}
+
+fn check_late_replica_waits_for_repair(mut region: Region) {
     // The new history grows past the corrupted entries.
     region.run_for(120_000);
     let disk = region.machines[0].disk.clone();
@@ -146,7 +152,7 @@ fn election_after_undetected_rollbacks_waits_for_a_repair_that_peers_can_complet
     check_election_waits_for_repair(Region::restore_machine);
 }
 
-fn check_election_waits_for_repair(restore_disk: fn(&mut Region, usize, MemoryDisk)) {
+fn check_election_waits_for_repair(restore_disk: Restore) {
     let mut region = Region::create(5, 200);
     region.run_for(500);
     let leader = region.wait_for_leader();
