@@ -53,8 +53,8 @@ impl ReplicaWatch {
     }
 }
 
-/// `interval` runs from the end of the drain to the end of the last step, after which the load
-/// stops. `checkpoint` is the number of the first checkpoint that covers the drain.
+/// `interval` starts at the end of the drain, and the load runs throughout it.
+/// `checkpoint` is the number of the first checkpoint that covers the drain.
 pub fn measure_deferred_work(
     samples: &[Sample],
     interval: Range<Timestamp>,

@@ -14,6 +14,7 @@ mod deferred_work;
 mod demo;
 mod deployment;
 mod documents;
+mod drain_cost;
 mod evidence;
 mod expectations;
 mod history;
@@ -23,6 +24,7 @@ mod metrics;
 mod monitor;
 mod parallel;
 mod plot;
+mod process_counters;
 mod progress;
 mod proof_reads;
 mod report;
@@ -40,10 +42,11 @@ pub use check::{Violation, ViolationKind};
 pub use demo::{build_demo_scenario, format_demo_result};
 pub use deployment::ClusterLocation;
 pub use plot::draw_timeline;
+pub use process_counters::ThreadUsage;
 pub use progress::Progress;
 pub use report::{
-    BacklogAtHeal, Checked, DeferredWork, LinkDrain, PacerRate, PhaseReport, RegionReport, Report,
-    RequestErrors, RoleUsage, TimelinePoint,
+    BacklogAtHeal, Checked, DeferredWork, DrainReport, LinkDrain, PacerRate, PhaseReport,
+    RegionReport, Report, RequestErrors, RoleCost, RoleCosts, RoleUsage, TimelinePoint,
 };
 pub use runner::{RunOptions, run_scenario};
 pub use scenario::Scenario;

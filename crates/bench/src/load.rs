@@ -61,6 +61,19 @@ impl LoadGenerator {
         self.loads[region].send_replace(load);
     }
 
+    /// Stops the transfers of every region, and returns the previous loads. Reads go on.
+    pub fn pause_transfers(&self) -> Vec<Load> {
+        let pause_region = |sender: &watch::Sender<Load>| {
+            let load = sender.borrow().clone();
+            sender.send_replace(Load { transfers_per_second: Rate::OpenLoop(0.0), ..load })
+        };
+        self.loads.iter().map(pause_region).collect()
+    }
+
+    pub fn restore_loads(&self, loads: Vec<Load>) {
+        loads.into_iter().enumerate().for_each(|(region, load)| self.set_load(region, load));
+    }
+
     /// Stops new arrivals. Sampled transfers are still polled until they are final.
     pub fn stop_arrivals(&self) {
         (0..self.loads.len()).for_each(|region| self.set_load(region, Load::default()));

@@ -65,8 +65,7 @@ impl<'a> Measurements<'a> {
         let is_measured = |phase: &&Phase| {
             get_step(phase).label.is_some() || get_step(phase).expect != StepExpectations::default()
         };
-        let baseline =
-            phases.iter().find(|phase| get_step(phase).label.as_deref() == Some("baseline"));
+        let baseline = phases.iter().find(|phase| get_step(phase).is_baseline());
         let phases: Vec<_> = phases.iter().filter(is_measured).collect();
         let regions = map_regions(recordings.len(), |region| {
             let meter = RegionMeter {

@@ -6,6 +6,7 @@ use serde::Serialize;
 use zledger_client::api;
 
 use crate::check::Violation;
+use crate::process_counters::ThreadUsage;
 
 /// The result of a run. A figure that the run did not measure is `None`, and null in JSON.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -53,6 +54,8 @@ pub struct Report {
     pub drain_links: BTreeMap<String, BTreeMap<String, LinkDrain>>,
     /// What that drain left for later.
     pub deferred_work: Option<DeferredWork>,
+    /// Every complete drain, in order. The fields above repeat the last one.
+    pub drains: Vec<DrainReport>,
     /// The largest backlog that a heal found.
     pub backlog_at_heal: Option<BacklogAtHeal>,
     /// The highest resident set size of any replica.
@@ -85,11 +88,70 @@ impl Report {
     }
 }
 
+/// One complete drain.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct DrainReport {
+    /// From the first heal until the backlog was final at its source.
+    pub seconds: f64,
+    /// The transfers of the backlog.
+    pub buffered_count: u64,
+    /// How many of them were credited.
+    pub credited_count: Option<u64>,
+    /// How many of them were refunded.
+    pub refunded_count: Option<u64>,
+    /// How many of those were cancelled.
+    pub cancelled_count: Option<u64>,
+    /// From the same heal until a checkpoint covered the end of the drain.
+    pub checkpoint_covering_backlog_seconds: Option<f64>,
+    /// UDP payload bytes in both directions, per transfer of the backlog.
+    pub wan_bytes_per_transfer: Option<f64>,
+    /// By source, then destination, the part that each direction carried.
+    pub links: BTreeMap<String, BTreeMap<String, LinkDrain>>,
+    /// What the drain left for later.
+    pub deferred_work: DeferredWork,
+    /// All work during the drain.
+    pub gross_cost: Option<RoleCosts>,
+    /// The same, net of the rates of the last `run` step of the outage.
+    pub cost: Option<RoleCosts>,
+    /// The work in the `run` steps that follow it, net of the baseline's rates, or else the outage's.
+    pub deferred_cost: Option<RoleCosts>,
+}
+
+/// The work per drained transfer in one interval.
+#[derive(Clone, Debug, Serialize)]
+pub struct RoleCosts {
+    /// The length of the interval.
+    pub seconds: f64,
+    /// That of a leader.
+    pub leader: Option<RoleCost>,
+    /// That of a follower.
+    pub follower: Option<RoleCost>,
+}
+
+/// What one credit and one release cost one replica. Noise can make a small figure negative.
+#[derive(Clone, Debug, Serialize)]
+pub struct RoleCost {
+    /// The replicas of all regions that had the role throughout, without a restart.
+    pub replica_count: usize,
+    /// CPU time in user and kernel mode.
+    pub cpu_ns: f64,
+    /// Bytes read from the device, not from the page cache.
+    pub read_bytes: f64,
+    /// Bytes written directly, or made dirty in the page cache.
+    pub written_bytes: f64,
+    /// TLS bytes to the other replicas of the region.
+    pub peer_sent_bytes: f64,
+    /// UDP payload bytes to other regions.
+    pub wan_sent_bytes: f64,
+    /// By thread name.
+    pub threads: BTreeMap<String, ThreadUsage>,
+}
+
 /// Times from the end of a drain, under the scenario's load, to about 300 ms. Each is `None` if
-/// the steps ended first.
+/// the observation ended first.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct DeferredWork {
-    /// Until the end of the last step.
+    /// Until the next `cut` or `backlog`, or else the end of the last step.
     pub observed_seconds: f64,
     /// Until every replica read remote accounts at a checkpoint that covers the drain.
     pub remote_reads_current_seconds: Option<f64>,

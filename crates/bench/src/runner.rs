@@ -4,8 +4,10 @@ mod age;
 mod analysis;
 mod audit;
 mod backlog_state;
+mod counters;
 mod detours;
 mod drain;
+mod drain_report;
 mod hook;
 mod links;
 mod recovery;
@@ -26,6 +28,7 @@ use zledger_testbed::Controller;
 
 use self::analysis::RunRecord;
 use self::audit::Auditor;
+use self::counters::CounterReadings;
 use self::detours::DetourChanges;
 use self::drain::Drains;
 use self::hook::Hook;
@@ -129,6 +132,7 @@ struct Runner {
     links: Links,
     replicas: Replicas,
     drains: Drains,
+    counters: CounterReadings,
     audit: Auditor,
     limits: RaisedLimits,
     index_eviction: Option<IndexEviction>,
@@ -159,6 +163,7 @@ impl Runner {
             links: Links::new(&context.scenario),
             replicas: Replicas::default(),
             drains: Drains::default(),
+            counters: CounterReadings::default(),
             audit: Auditor::new(context)?,
             limits: RaisedLimits::default(),
             index_eviction: None,
@@ -282,7 +287,7 @@ impl Runner {
         self.record.report.rewritten_regions =
             self.audit.rewritten_regions.iter().map(get_name).collect();
         self.record.samples = self.monitor.take_samples();
-        self.record.last_drain = self.drains.last_complete;
+        self.record.drains = self.drains.complete;
         self.record
     }
 

@@ -5,6 +5,7 @@
 
 mod age;
 mod load;
+mod repeat;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -56,7 +57,7 @@ pub struct Scenario {
     /// Initial load of each region.
     pub load: Load,
     /// Steps, in order.
-    #[serde(default, rename = "step")]
+    #[serde(default, rename = "step", deserialize_with = "repeat::deserialize_steps")]
     pub steps: Vec<Step>,
 }
 

@@ -1,5 +1,7 @@
 //! Formats a report for a terminal.
 
+mod drains;
+
 use indicatif::{BinaryBytes, DecimalBytes, HumanCount};
 use zledger_client::api;
 
@@ -11,6 +13,8 @@ pub fn format_summary(report: &Report) -> String {
         format_phases(report),
         format_proofs(report),
         format_usage(report),
+        drains::format_costs(report),
+        drains::format_drains(report),
         format_metrics(report),
         format_validity(report),
         format_verdict(report),

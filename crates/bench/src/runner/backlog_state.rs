@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::time::{Instant, sleep};
 
 use super::Runner;
 use super::waiting::wait_until;
 use crate::data_directories::DataDirectories;
 use crate::deferred_work::{MIN_IDLE_US, ReplicaWatch};
-use crate::history::to_seconds;
 use crate::monitor::Sample;
 use crate::progress::Stage;
 use crate::report::BacklogAtHeal;
@@ -18,6 +18,8 @@ const MIN_AGED_TRANSFER_COUNT: u64 = 200_000;
 /// The timeout has this many seconds, and as many again for each million transfers of a region.
 /// That is about four times the measured duration; see `journal/benchmark-realism.md`.
 const AGING_TIMEOUT_SECONDS: f64 = 30.0;
+/// A replica notices within this time that it is idle, and starts the snapshot that is then due.
+const IDLE_DETECTION_DELAY: Duration = Duration::from_secs(2);
 
 impl Runner {
     /// Completes what hours would have done gradually: the snapshots and merges that a backlog of
@@ -25,29 +27,37 @@ impl Runner {
     pub(super) async fn age_backlog(&mut self, transfer_count: u64, stage: &Stage) -> Result<()> {
         if transfer_count >= MIN_AGED_TRANSFER_COUNT {
             let seconds = AGING_TIMEOUT_SECONDS * (1.0 + transfer_count as f64 / 1e6);
-            let first_sample = self.monitor.get_sample();
-            let mut watch = ReplicaWatch::new(&first_sample);
-            let check_idle = async || {
-                let sample = self.monitor.get_sample();
-                watch.record_sample(&sample, MIN_IDLE_US, |replica_state| {
-                    !replica_state.has_background_work
-                });
-                let busy_count = watch.count_pending();
-                stage.set_message(format!("{busy_count} replicas have background work"));
-                ensure!(
-                    busy_count == 0,
-                    "{busy_count} replicas have the backlog's background work"
-                );
-                Ok(to_seconds(sample.time - first_sample.time))
+            let (timeout, started_at) = (Duration::from_secs(seconds as u64), Instant::now());
+            // An idle replica works many times as fast. The second wait is for any work that it
+            // began just before the transfers resumed.
+            let loads = self.get_load_generator().pause_transfers();
+            sleep(IDLE_DETECTION_DELAY).await;
+            let result = self.wait_for_background_work(timeout, stage).await;
+            self.get_load_generator().restore_loads(loads);
+            let result = match result {
+                Ok(()) => self.wait_for_background_work(timeout, stage).await,
+                error => error,
             };
-            match wait_until(Duration::from_secs(seconds as u64), check_idle).await {
-                Ok(seconds) => {
-                    stage.print_result(&format!("no background work after {seconds:.1} s"))
-                }
+            let seconds = started_at.elapsed().as_secs_f64();
+            match result {
+                Ok(()) => stage.print_result(&format!("no background work after {seconds:.1} s")),
                 Err(error) => self.add_warning(error.to_string(), stage),
             }
         }
         self.evict_history().await.map(drop)
+    }
+
+    async fn wait_for_background_work(&self, timeout: Duration, stage: &Stage) -> Result<()> {
+        let mut watch = ReplicaWatch::new(&self.monitor.get_sample());
+        let check_idle = async || {
+            let sample = self.monitor.get_sample();
+            watch.record_sample(&sample, MIN_IDLE_US, |state| !state.has_background_work);
+            let busy_count = watch.count_pending();
+            stage.set_message(format!("{busy_count} replicas have background work"));
+            ensure!(busy_count == 0, "{busy_count} replicas have the backlog's background work");
+            Ok(())
+        };
+        wait_until(timeout, check_idle).await
     }
 
     /// Evicts the history of the local replicas, or with a hook of all, and returns their number.

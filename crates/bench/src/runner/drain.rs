@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use zledger_client::Client;
 
 use super::Runner;
+use super::counters::DrainCounters;
 use super::links::{Direction, list_directions};
 use crate::context::Context;
 use crate::documents::convert_checkpoint;
@@ -37,6 +38,11 @@ pub struct CompleteDrain {
     pub backlog: BTreeMap<Direction, Range<u64>>,
     /// What all links carried in that time.
     pub wan_bytes: Option<u64>,
+    /// When a checkpoint first covered the drain.
+    pub covered_at: Option<Timestamp>,
+    /// The number of that checkpoint.
+    pub checkpoint: Option<u64>,
+    pub counters: DrainCounters,
 }
 
 impl CompleteDrain {
@@ -51,10 +57,10 @@ impl CompleteDrain {
 
 #[derive(Default)]
 pub struct Drains {
-    pub last_complete: Option<CompleteDrain>,
+    pub complete: Vec<CompleteDrain>,
     pub last_heal_at: Timestamp,
-    /// At most one [`wait_for_coverage`], for the last complete drain.
-    pub coverage: JoinSet<(Timestamp, u64)>,
+    /// Each [`wait_for_coverage`], with the index of its drain in `complete`.
+    pub coverage: JoinSet<(usize, (Timestamp, u64))>,
     /// The time and the WAN byte count at which the current drain began.
     origin: Option<(Timestamp, Option<u64>)>,
     /// Where each direction's backlog starts.
@@ -167,15 +173,19 @@ impl Runner {
         let mut heights = vec![0; sample.heights.len()];
         backlog.keys().for_each(|&(source, _)| heights[source] = sample.heights[source]);
         let region = backlog.keys().next().map_or(0, |&(source, _)| source);
-        self.drains.coverage = JoinSet::new();
-        self.drains.coverage.spawn(wait_for_coverage(
-            self.context.clone(),
-            self.auditor.clone(),
-            region,
-            heights,
-        ));
-        self.drains.last_complete =
-            Some(CompleteDrain { started_at, ended_at: sample.time, backlog, wan_bytes });
+        let index = self.drains.complete.len();
+        let coverage =
+            wait_for_coverage(self.context.clone(), self.auditor.clone(), region, heights);
+        self.drains.coverage.spawn(async move { (index, coverage.await) });
+        self.drains.complete.push(CompleteDrain {
+            started_at,
+            ended_at: sample.time,
+            backlog,
+            wan_bytes,
+            covered_at: None,
+            checkpoint: None,
+            counters: DrainCounters::default(),
+        });
         Ok(())
     }
 }

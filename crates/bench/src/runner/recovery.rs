@@ -7,9 +7,10 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::task::JoinSet;
 
 use super::Runner;
+use super::drain::Drains;
 use crate::collect;
 use crate::deployment::reset_links;
-use crate::history::{Checkpoint, Timestamp, to_seconds};
+use crate::history::{Checkpoint, Timestamp};
 use crate::parallel::map_regions;
 
 /// How long to wait for a measurement that ends with the final checkpoint at the latest.
@@ -65,14 +66,7 @@ impl Runner {
         // An idle ledger need not checkpoint its last blocks, but the final checkpoint covers a drain.
         let final_at = result.is_ok().then(|| self.context.clock.read_time());
         self.record.errors.extend(result.err().map(|error| format!("{error:#}")));
-        if let Some(drain) = &self.drains.last_complete {
-            let started_at = drain.started_at;
-            let coverage = self.wait_for_drain_coverage().await;
-            self.record.covering_checkpoint = coverage.map(|(_, number)| number);
-            let covered_at = coverage.map(|(time, _)| time).into_iter().chain(final_at).min();
-            self.record.report.checkpoint_covering_backlog_seconds =
-                covered_at.map(|time| to_seconds(time - started_at));
-        }
+        self.collect_coverage(final_at).await;
         self.record.report.reconciliation =
             Some(self.auditor.get_reconciliation(self.context.get_region_name(0)).await?);
         self.record.total_wan_bytes = self.count_wan_bytes().await?;
@@ -99,10 +93,15 @@ impl Runner {
         .map(drop)
     }
 
-    async fn wait_for_drain_coverage(&mut self) -> Option<(Timestamp, u64)> {
-        let coverage =
-            tokio::time::timeout(COVERAGE_TIMEOUT, self.drains.coverage.join_next()).await;
-        coverage.ok().flatten().and_then(Result::ok)
+    async fn collect_coverage(&mut self, final_at: Option<Timestamp>) {
+        let Drains { complete, coverage, .. } = &mut self.drains;
+        complete.iter_mut().for_each(|drain| drain.covered_at = final_at);
+        while let Ok(Some(Ok((index, (time, number))))) =
+            tokio::time::timeout(COVERAGE_TIMEOUT, coverage.join_next()).await
+        {
+            complete[index].covered_at = Some(final_at.map_or(time, |final_at| final_at.min(time)));
+            complete[index].checkpoint = Some(number);
+        }
     }
 
     async fn collect_outcomes(&mut self) -> Result<()> {

@@ -33,6 +33,8 @@ impl Runner {
                 let sample = self.monitor.fetch_sample(&self.auditor).await;
                 self.record_backlog(&sample, count);
             }
+            self.read_counters_before(step).await?;
+            let drain_count = self.drains.complete.len();
             let first_reading = step.label.is_some().then(|| self.usage.start_reading().0);
             let first_sample = self.monitor.get_sample();
             let gap_origin = *gap_start.get_or_insert(first_sample.time);
@@ -64,6 +66,7 @@ impl Runner {
                 oscillating_links,
                 alarms: self.monitor.list_alarms(),
             });
+            self.read_counters_after(step, self.drains.complete.len() > drain_count).await?;
             if let Action::Backlog { transfers, .. } = step.action
                 && self.links.has_cut()
             {

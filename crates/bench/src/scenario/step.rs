@@ -266,12 +266,16 @@ impl Step {
         Ok(Self { name, action, label, expect, caption: None })
     }
 
+    /// Returns whether the step is the reference for ratios.
+    pub(crate) fn is_baseline(&self) -> bool {
+        self.label.as_deref() == Some("baseline")
+    }
+
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         for region in self.expect.writes_refused.iter().chain(&self.expect.alarm) {
             scenario.find_region(region)?;
         }
-        let has_baseline =
-            scenario.steps.iter().any(|step| step.label.as_deref() == Some("baseline"));
+        let has_baseline = scenario.steps.iter().any(Self::is_baseline);
         ensure!(
             has_baseline || self.expect.max_p99_ratio.is_none(),
             "max_p99_ratio needs a step labelled \"baseline\""

@@ -38,6 +38,17 @@ fn set_load_replaces_only_its_keys() {
 }
 
 #[test]
+fn repeat_copies_the_preceding_steps_and_numbers_their_labels() {
+    let steps = r#"action = "run"; seconds = 1; label = "baseline"; [[step]]; action = "cut"
+        [[step]]; action = "drain"; label = "drain"
+        [[step]]; action = "repeat"; steps = 2; count = 2; [[step]]; action = "heal""#;
+    let steps = parse_step(steps).unwrap().steps;
+    let names: Vec<_> =
+        steps.iter().map(|step| step.label.as_ref().unwrap_or(&step.name)).collect();
+    assert_eq!(names, ["baseline", "cut", "drain", "cut", "drain_2", "cut", "drain_3", "heal"]);
+}
+
+#[test]
 fn target_is_a_role_or_an_index() {
     for (text, expected) in
         [("\"leader\"", Target::Leader), ("\"all\"", Target::All), ("2", Target::Index(2))]
@@ -61,6 +72,8 @@ fn errors_name_the_cause() {
             "unknown field `max_p98_ms`",
         ),
         (r#"action = "run"; seconds = 1; expect = { max_p99_ratio = 2 }"#, "labelled \"baseline\""),
+        (r#"action = "repeat"; steps = 1; count = 1"#, "steps of repeat is 1"),
+        (r#"action = "repeat"; steps = 1; count = 1; label = "a""#, "unknown field `label`"),
         (r#"action = "fly""#, "unknown variant `fly`"),
         (r#"action = "tamper"; region = "sg"; target = 0; alteration = "x""#, "`reorder`"),
         (r#"action = "audit"; region = "ny""#, "region \"ny\" is not in regions"),

@@ -26,6 +26,8 @@ async fn report_has_the_state_of_the_backlog_and_the_usage_of_each_phase() {
         { action = "run", seconds = 3, label = "outage" },
         { action = "heal" },
         { action = "drain" },
+        { action = "run", seconds = 0.5 },
+        { action = "repeat", steps = 6, count = 1 },
     ]"#;
     let child = spawn_bench(directory.path(), &format!("{}{steps}", build_two_regions(3)), &[]);
     let (status, report) = finish_bench(child, directory.path()).await;
@@ -37,7 +39,18 @@ async fn report_has_the_state_of_the_backlog_and_the_usage_of_each_phase() {
     assert!((40.0..40_000.0).contains(&get_metric("/backlog_at_heal/parcel_count")));
     assert!(get_metric("/deferred_work/observed_seconds") >= 0.0);
     assert!(get_metric("/phases/outage/steal_percent") >= 0.0);
-    let region = "/phases/outage/regions/sg";
+    assert_eq!(get_metric("/drains/1/seconds"), get_metric("/drain_seconds"));
+    for drain in ["/drains/0", "/drains/1"] {
+        assert_eq!(get_metric(&format!("{drain}/credited_count")), 40_000.0);
+        assert!(get_metric(&format!("{drain}/checkpoint_covering_backlog_seconds")) > 0.0);
+        assert!(get_metric(&format!("{drain}/cost/seconds")) > 0.0);
+        assert!(get_metric(&format!("{drain}/deferred_cost/seconds")) >= 0.5);
+        // A hold's id alone has 16 bytes, which reach every replica's log.
+        for name in ["written_bytes", "threads/executor/cpu_ns"] {
+            assert!(get_metric(&format!("{drain}/gross_cost/follower/{name}")) > 16.0, "{name}");
+        }
+    }
+    let region = "/phases/outage_2/regions/sg";
     assert!(get_metric(&format!("{region}/pacer_rate/min")) > 0.0);
     for name in ["cpu_us", "disk_written_bytes", "write_calls"] {
         assert!(get_metric(&format!("{region}/follower/{name}_per_transfer")) > 0.0, "{name}");
