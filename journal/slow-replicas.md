@@ -54,11 +54,14 @@ The earlier requests broke two tests of the gateway:
 | Wrong decision | Cause | Rule now |
 |---|---|---|
 | To an equally slow follower | The evidence was one commit from just before the followers slowed down | The leader times each follower's acknowledgements, including the awaited one. Release 0.3 needs no report for that |
+| To a follower that had acknowledged the last round just before every disk slowed down | The leader proposes nothing until that round commits, so the follower's latency stayed at its last, short value | The latest commit, including the awaited one, must be fast too |
 | `Stalled` on slow disks | An actor's step can contain several syncs, and a new leader's time to execute its log included the wait for its first commit | Those timeouts grow with the follower's latency, and the wait does not count |
 | The global leader, every 5 s at syncs of 4 s | Its own head was old, like everyone's | The successor's head must have advanced three times. Counting from the start of the 5 s failed, because heads from before the slowdown were still arriving |
 | None for CPU time | Nothing measured it | See below |
 
-The second and third were found by reading the code.
+The third and fourth were found by reading the code. The second was seed 84 at 707982a1: one follower of six had
+acknowledged entry 410, and the region then had no leader for 5 s. The first guess, a late next entry, was wrong. A trace of
+the acknowledged indexes showed that there was none. `leader_stays_if_a_minority_acknowledges_*` scripts that order.
 
 The node sums its gaps of over 15 ms between polls. The kernel's run-queue delay would miss `SIGSTOP`.
 Followers must report their own figure: when a whole machine stops and continues, they answer at once
@@ -91,4 +94,6 @@ the deadline, so a late election was not reported as a timeout.
 
 - Clients of a leader that hands over for its disk wait for two of its syncs once, 1.1 s above, as in 0.3.0. Its
   successor sends it no more blocks until it has acknowledged the first.
+- Followers that slow down over 0.5 s after an idle leader can still get a needless handover. The next signing point is up
+  to 1 s away, so the leader's 2 s end before their wait reaches a quarter of its own.
 - A request times out after 3 s, so at syncs of 4 s clients learn an outcome only from a resend.

@@ -91,12 +91,15 @@ impl Ping {
 #[derive(Default)]
 pub(super) struct HandoverState {
     own: Fitness,
-    /// The term and the leader that `followers`, `latencies` and `replay_start_us` belong to.
+    /// The term and the leader that `followers`, the latencies and `replay_start_us` belong to.
     epoch: (u64, Option<u8>),
     /// Since when committed blocks have waited without a break.
     replay_start_us: u64,
     followers: BTreeMap<u8, Follower>,
     latencies: BTreeMap<u8, FollowerLatency>,
+    /// That of a quorum. Until it has committed a round, the leader proposes no other, so the latency
+    /// of a follower that has acknowledged the round says nothing about its disk now.
+    commit_latency: FollowerLatency,
     detector: SlowDiskDetector,
     starvation: StarvationMeter,
     /// By how much a stalled leader has exceeded its timeout.
@@ -163,7 +166,9 @@ impl HandoverState {
         let mut fitness = follower.fitness.clone();
         fitness.is_stalled |=
             own.is_stalled && self.stall_excess_us < MAX_SYNCS_PER_STEP * latency_us;
-        fitness.has_slow_disk = own.has_slow_disk && !self.detector.is_slower_than(latency_us);
+        let write_latency_us = latency_us.max(self.commit_latency.get_latency_us());
+        fitness.has_slow_disk =
+            own.has_slow_disk && !self.detector.is_slower_than(write_latency_us);
         fitness.is_starved = if own.is_starved {
             !self.is_starved_alone(now_us)
                 || !follower.starvation.is_some_and(|it| it.is_healthy_beside(&self.starvation))
@@ -233,6 +238,7 @@ impl ConsensusActor {
             (state.epoch, state.replay_start_us) = ((status.term, status.leader), now_us);
             state.followers.clear();
             state.latencies.clear();
+            state.commit_latency = FollowerLatency::default();
             // The new leader must know this replica's key before it checks a member command.
             if let Some(leader) = status.leader.filter(|_| !status.is_leader) {
                 ports.send((
@@ -247,6 +253,8 @@ impl ConsensusActor {
             self.report_fitness(&status, now_us, ports);
         }
         if status.is_leader {
+            let commit_latency = &mut self.leadership_transfer.commit_latency;
+            commit_latency.observe(status.last_index, status.commit_index, now_us);
             for (replica, index) in self.consensus.list_acknowledged_indexes() {
                 let latency = self.leadership_transfer.latencies.entry(replica).or_default();
                 latency.observe(status.last_index, index, now_us);

@@ -1,4 +1,4 @@
-//! Measures, on the leader, how long a follower takes to make an entry durable.
+//! Measures, on the leader, how long a follower or a quorum takes to make an entry durable.
 //!
 //! It needs no report, so it also covers a follower of an earlier release, and a write in progress.
 

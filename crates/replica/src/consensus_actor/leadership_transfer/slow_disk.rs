@@ -3,7 +3,8 @@
 //! A quorum of followers commits without the leader's disk. The leader therefore compares, for one
 //! entry at a time, how long its own write took with how long the commit took. If all disks are
 //! slow, the commit is as slow, and nobody hands over. The followers may have slowed down just after
-//! that commit, so a successor must also be faster [now](SlowDiskDetector::is_slower_than).
+//! that commit, so the successor and the latest commit must also be faster
+//! [now](SlowDiskDetector::is_slower_than).
 
 use zledger_consensus::Status;
 
