@@ -47,6 +47,8 @@ impl World {
         }
         tracing::info!(%region, "rolled back every data directory");
         self.coverage.count(Counter::RegionRollback);
+        // No connection outlives the reboot. A late append could otherwise complete an old copy.
+        self.drop_lan_messages(region);
         for address in self.list_replicas(region) {
             // A shutdown writes the page cache back.
             let machine = &mut self.machines[address];
