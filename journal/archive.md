@@ -76,6 +76,20 @@ The same race could replace a verified copy, after its segments were removed, wi
 back. A write now creates the object only if it is absent: with a hard link, or with `If-None-Match`. A store that has neither
 gets a `HEAD` and a plain write, which leaves the race there. The test is unchanged.
 
+## A start read archived entries
+
+About one simulator seed in 500 failed with "entry N is only in the archive", always after an installation. The checks of a start
+were written for a complete log, and three of them read it below its first index:
+
+| Reader | When | Now |
+|---|---|---|
+| The time of the snapshot's last block | The installed snapshot ends an archived object (seed 9200193 at d7d4a1c3, by its message) | Compared with the header only |
+| The last items of the derived files | The snapshot has no fingerprint, like every installed one (seed 7100003) | Skipped if the log starts after height 1 |
+| The cluster's creation time | It is not stored yet. This stopped the replica only during an outage of the archive | Taken from the headers |
+
+Attaching the archive before those checks would have been shorter. But a start would then fail in an outage, and the checks would
+prove nothing: an archived entry is verified against the same derived files.
+
 ## Why users cannot select it
 
 It needs state roots (`verified-snapshots.md`), and conflicts with checks that read every block:
@@ -83,4 +97,4 @@ It needs state roots (`verified-snapshots.md`), and conflicts with checks that r
 - The scrub derives the id index, the resolutions and the activity indexes from all blocks. Once a block is archived it skips those comparisons, and verifies only checksums and headers.
 - The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
 - A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them.
-- `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair. The cluster's creation time then comes from its file, which an installed replica lacks.
+- `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair.

@@ -67,11 +67,16 @@ impl ClusterId {
     /// Takes committed entries, in order from index 1, until the creation time is known.
     pub fn observe_entries(&self, entries: &[Entry]) -> io::Result<()> {
         for entry in entries.iter().take_while(|_| self.creation_time_ms.get().is_none()) {
-            if let time_ms @ 1.. = decode_block(entry)?.time_ms {
-                self.creation_time_ms.get_or_init(|| time_ms);
-            }
+            self.observe_time(decode_block(entry)?.time_ms);
         }
         Ok(())
+    }
+
+    /// Like [`Self::observe_entries`], for the time of one block, which is 0 if it has none.
+    pub fn observe_time(&self, time_ms: u64) {
+        if time_ms > 0 {
+            self.creation_time_ms.get_or_init(|| time_ms);
+        }
     }
 
     /// Records the creation time in a message of `replica`, and returns whether to handle it.

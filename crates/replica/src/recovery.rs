@@ -19,7 +19,7 @@ use zledger_storage::{
 };
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, CertifiedStateRoot, Outcome, Quarantine, QuarantineKind, Request,
+    AdminAction, CertifiedStateRoot, Outcome, ProtocolVersion, Quarantine, QuarantineKind, Request,
 };
 
 use crate::archive::Archive;
@@ -243,11 +243,21 @@ fn open_state(
     origin: DiskOrigin,
     recorded_commit: Option<RecordedCommit>,
 ) -> io::Result<StoredState> {
-    let (LoadedSnapshot { ledger, base_height, layout, .. }, files, index) =
+    let (snapshot, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
+    let has_fingerprint = snapshot.has_fingerprint();
+    let LoadedSnapshot { mut ledger, base_height, layout, .. } = snapshot;
     let (settings, region) = (config.settings.archive.clone(), config.signer.region);
     let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
     log.set_archive(archive.clone());
+    let administration = ledger.administration();
+    if !has_fingerprint
+        && administration.protocol_version < ProtocolVersion::V4
+        && administration.has_resumed_local_writes
+        && has_possible_loss_after_resumption(ledger.height(), &files, &log)?
+    {
+        ledger.stop_local_writes();
+    }
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
@@ -309,6 +319,9 @@ fn configure_consensus(
 
 /// Loads the state at the latest snapshot, or at height 0, and the files as of that height.
 /// Fails with `InvalidData` unless all of them were derived from `log`.
+///
+/// It reads no archived entry. The archive may be down, and its entries are verified against these
+/// files, so they are no evidence about them.
 fn load_derived(
     config: &ReplicaConfig,
     disk: &Arc<dyn Disk>,
@@ -316,7 +329,7 @@ fn load_derived(
     index_secret: &[u8; 16],
 ) -> io::Result<(LoadedSnapshot, Files, Index)> {
     let genesis = &config.genesis;
-    let mut snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
+    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
         LoadedSnapshot::from_empty_ledger(Ledger::new(genesis.clone(), config.signer.region))
     });
     let LoadedSnapshot { ledger, layout, .. } = &snapshot;
@@ -353,22 +366,18 @@ fn load_derived(
         let record = files.blocks.records.read(height - 1)?;
         Ok(ExecutedBlock::decode(&log.read_entries(height, height + 1, 0)?[0], &record).ok())
     };
-    if !snapshot.has_fingerprint() {
+    // An installed snapshot has no fingerprint either, and the log may then start after height 1.
+    let compares_blocks = !snapshot.has_fingerprint() && log.get_first_index() == 1;
+    if compares_blocks {
         files.verify_last_items(read_block)?;
     }
     // The headers stay, so that the indexer reports a difference that a rewritten block caused.
-    if !snapshot.has_fingerprint() && !files.activity.matches_blocks(height, read_block)? {
+    if compares_blocks && !files.activity.matches_blocks(height, read_block)? {
         tracing::warn!("the activity index is of another history; building it again");
         let lengths = layout.lengths.without_activity();
         files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
         files.load_record_hashes(ledger);
         files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
-    }
-    if !snapshot.has_fingerprint()
-        && ledger.administration().has_resumed_local_writes
-        && has_possible_loss_after_resumption(height, &files, log)?
-    {
-        snapshot.ledger.stop_local_writes();
     }
     Ok((snapshot, files, index))
 }
@@ -412,6 +421,9 @@ fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> i
     let height = ledger.height();
     if height == 0 {
         return Ok(true);
+    }
+    if height < log.get_first_index() {
+        return Ok(read_time_ms(height)? == ledger.time_ms());
     }
     let block = decode_block(&log.read_entries(height, height + 1, 0)?[0])?;
     let time_ms = read_time_ms(height - 1)?.max(block.time_ms);

@@ -3,13 +3,16 @@
 use std::io;
 
 use zledger_consensus::{LogSource, Message};
+use zledger_types::encoding::Format;
 
 use super::ConsensusActor;
+use crate::history::BlockRecord;
 
 impl ConsensusActor {
     /// Reads the committed entries until the creation time is known.
     pub(super) fn identify_cluster(&mut self) -> io::Result<()> {
-        let (cluster_id, log) = (&self.context.cluster_id, &self.context.history.log);
+        let (cluster_id, history) = (&self.context.cluster_id, &self.context.history);
+        let log = &history.log;
         // A start must not depend on the archive.
         if cluster_id.get_creation_time_ms().is_none() && log.get_first_index() > 1 {
             cluster_id.adopt_stored_time();
@@ -19,7 +22,13 @@ impl ConsensusActor {
             if index > status.commit_index.min(status.durable_index) {
                 break;
             }
-            cluster_id.observe_entries(&log.read_entries(index, index + 1, 0)?)?;
+            // An installed replica has no stored time, but the headers of the archived blocks.
+            if index < log.get_first_index() && index <= history.get_height() {
+                let record = BlockRecord::decode(&history.files.blocks.records.read(index - 1)?)?;
+                cluster_id.observe_time(record.header.time_ms);
+            } else {
+                cluster_id.observe_entries(&log.read_entries(index, index + 1, 0)?)?;
+            }
             self.identified_height = index;
         }
         Ok(())

@@ -8,7 +8,7 @@ use zledger_storage::Disk;
 use zledger_types::BankId;
 use zledger_types::service::{ServiceError, StorageStatus};
 
-use crate::corruption::{Corruption, corrupt_file};
+use crate::corruption::{Corruption, corrupt_file, rewrite_snapshot};
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns a region of three replicas with a store for each name, and a history that fills objects.
@@ -187,6 +187,44 @@ fn replacement_copies_only_what_its_archive_lacks() {
         region.check_history();
         assert!(!stores[0].objects.lock().is_empty());
     }
+}
+
+#[test]
+fn replacement_starts_from_a_snapshot_whose_own_block_is_archived() {
+    let (mut region, stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    // The latest state root must end an object of which the sender has removed a block.
+    let is_reached = (1..=20).any(|round| {
+        for numbers in Vec::from_iter(1000 * round..1000 * round + 120).chunks(4) {
+            let rejected = numbers.iter().map(|&number| build_transfer(number, get_account(0, 9)));
+            let leader = region.wait_for_leader();
+            region.submit(leader, rejected.collect()).unwrap();
+        }
+        region.run_for(3000);
+        region.format(2, DiskOrigin::Replaced);
+        region.start(2);
+        region.wait_until("it has installed", |region| region.get_status(2).height > 0);
+        get_storage(&region, 2).first_local_height > region.get_status(2).height
+    });
+    assert!(is_reached, "every installed log had the snapshot's block");
+    stores[0].is_down.store(true, Ordering::Relaxed);
+    region.start(2);
+    region.wait_until("it is ready without the archive", |region| region.is_ready(2));
+    stores[0].is_down.store(false, Ordering::Relaxed);
+    region.check_history();
+    assert_eq!(get_storage(&region, 2).damage_count, 0);
+}
+
+/// An installed snapshot has none, and the derived files are then compared with old blocks.
+#[test]
+fn snapshot_without_a_fingerprint_opens_beside_archived_blocks() {
+    let (mut region, _stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    region.kill(2);
+    rewrite_snapshot(&region.machines[2].disk, |_, trailer| *trailer = None);
+    region.start(2);
+    region.check_history();
+    assert_eq!(get_storage(&region, 2).damage_count, 0);
 }
 
 #[test]
