@@ -10,5 +10,5 @@ early, empty result was returned.
 
 **Fix.** While the index is unverified, the proof waits for a ReadIndex first.
 
-**Test.** `proof_that_is_requested_during_a_restart_finds_its_transfer` runs that seed. Later changes can
-alter the seed's schedule; every seed checks the same property. No cost.
+**Test.** `proof_that_is_requested_during_a_restart_finds_its_transfer` restarts a replica with a stalled
+executor. It first ran that seed, which later changes gave another schedule. No cost.

@@ -116,3 +116,22 @@ readmission. Its mirror replicas lacked that origin at the readable checkpoint, 
 ran and knew nothing of the readmission. Each copy replaced the new epoch's scan, just before a checkpoint reached the scan's height,
 and was then discarded as part of the lost epoch. The first guess, too few mirror replicas after three removals, was wrong: two
 sufficed. A copy from before the origin's epoch is now dropped.
+
+## Pinned seeds stopped testing anything
+
+Three tests ran the seed that had found a bug. After changes to the draws, 5400237 and 507414 passed without their fixes, and
+7079 had no fix left to revert. They are now scripts (`scripts.rs`, and the replica's `proofs.rs`), which assert their situation.
+
+## An attestation hid a fixed bug
+
+Seed 273 at 0a2c921b timed out: four voters left term 0 before one had heard from all, and another disk was then wiped. The operator
+was made to attest in that case. But release 0.3 needed no operator there, since a new directory without a marker was unverified
+at once. It was the bug of seed 3800017 ([storage faults](storage-faults.md)), whose fix that commit still lacked. The attestation
+is removed, and a script covers the case.
+
+## Reviews of two changes to the model
+
+| Change | Verdict |
+|---|---|
+| `RegionRollback` drops the messages in flight (seed 9200067) | Right. No TCP connection outlives a reboot of both ends, and the loss of a region already did so |
+| `add_signing_point` applies the send limit from version 2, not 4 (seed 770057) | As strict. It is the rule of `seal` in 0.3.0. The model still predicts each cancellation's event exactly, so a hold that is wrongly cancellable or wrongly not fails either way |

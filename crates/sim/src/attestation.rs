@@ -1,11 +1,10 @@
 //! An operator who attests intact disks, in regions that cannot recover without that.
 //!
 //! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Nor is a region of any size
-//! that lacks both a voter and a proven majority, or that loses a disk while another voter has missed
-//! its first election. All others must recover by themselves.
+//! that lacks both a voter and a proven majority. All others must recover by themselves.
 
 use zledger_consensus::RecoveryState;
-use zledger_replica::{KeyStore, has_rejoined};
+use zledger_replica::KeyStore;
 use zledger_types::{DiskAttestation, DiskStatement, RegionId, Signer};
 
 use crate::coverage::Counter;
@@ -27,15 +26,6 @@ impl World {
         if live.len() < voters.len() && 2 * recovered_count < voters.len() {
             live.into_iter().for_each(|&address| self.attest_intact_disk(address));
         }
-        let is_lost =
-            |&voter: &Address| self.machines[voter].recovery_state == RecoveryState::DataLost;
-        if !self.scenario.omits_small_region_attestation
-            && voters.iter().any(is_lost)
-            && voters.iter().any(|&it| self.has_missed_creation(it))
-        {
-            let others = voters.iter().filter(|&&it| !self.has_missed_creation(it));
-            others.for_each(|&address| self.attest_intact_disk(address));
-        }
         if !self.scenario.changes_members
             || self.scenario.omits_small_region_attestation
             || self.scenario.min_voter_count > MAX_ATTESTED_VOTER_COUNT
@@ -52,19 +42,6 @@ impl World {
                 .filter(|replica| u16::from(replica.replica) < next_index);
             members.for_each(|address| self.attest_intact_disk(address));
         }
-    }
-
-    /// Returns whether `address` had stored no term when its new region left term 0. Nobody can then
-    /// tell its disk from one that was formatted again, so it is behind although it lost nothing.
-    fn has_missed_creation(&self, address: Address) -> bool {
-        let machine = &self.machines[address];
-        let mut processes =
-            self.list_replicas(address.region).flat_map(|it| &self.machines[it].process);
-        self.checker.get_height(address.region) == 0
-            && machine.recovery_state == RecoveryState::Unverified
-            && machine.disk_fault.is_none()
-            && processes.any(|process| process.replica.service.get_status().term > 0)
-            && has_rejoined(&machine.disk).is_ok_and(|has_rejoined| !has_rejoined)
     }
 
     fn attest_intact_disk(&self, address: Address) {

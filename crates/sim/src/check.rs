@@ -9,6 +9,7 @@ mod cancellations;
 mod chain;
 mod channels;
 mod checkpoints;
+mod local_writes;
 mod members;
 mod readmission;
 mod reads;
@@ -23,6 +24,7 @@ use zledger_types::{Checkpoint, Genesis, Hash, Membership, RegionId, Request, Re
 
 use self::chain::Chain;
 use self::channels::Channel;
+pub(crate) use self::local_writes::LocalWrites;
 pub(crate) use self::readmission::RegionBackup;
 use self::readmission::{LostHistory, Rebuild};
 use crate::client::{Operation, Reply};

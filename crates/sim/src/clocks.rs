@@ -6,8 +6,7 @@ use zledger_consensus::Entry;
 use zledger_replica::decode_block;
 use zledger_types::service::{ClockStatus, ReceiptMode, ReplicaStatus, TimeSource};
 use zledger_types::{
-    AdminAction, AdminRequest, Command, Control, MemberSet, ProtocolVersion, RegionId, Request,
-    TransferId, get_unix_ms,
+    AdminAction, Command, Control, MemberSet, ProtocolVersion, RegionId, Request, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -101,7 +100,7 @@ impl World {
     /// Resets the time of `region` in the midst of the faults, whatever its clocks show.
     pub fn send_time_reset(&mut self, region: RegionId) {
         if self.genesis.protocol_version() > ProtocolVersion::V1 {
-            let operation = self.create_time_reset();
+            let operation = self.create_command(AdminAction::ResetTime);
             self.start_job(Job { region, replica: None, operation, is_required: false });
         }
     }
@@ -187,7 +186,7 @@ impl World {
             });
             if !is_current {
                 self.coverage.count(Counter::TimeRecovery);
-                let operation = self.create_time_reset();
+                let operation = self.create_command(AdminAction::ResetTime);
                 self.require_operation(region, None, operation);
             }
         }
@@ -249,12 +248,6 @@ impl World {
             let mut times_ms = world.checker.list_latest_times();
             times_ms.all(|time_ms| world.measure_lead_ms(time_ms).unsigned_abs() <= MAX_AGE_MS)
         })
-    }
-
-    fn create_time_reset(&mut self) -> Operation {
-        let (id, action) = (TransferId(self.random.draw_bytes()), AdminAction::ResetTime);
-        let request = AdminRequest { id, operator: Default::default(), action };
-        Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
     }
 
     fn draw_clock_offset_ms(&mut self) -> i64 {

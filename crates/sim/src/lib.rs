@@ -24,6 +24,7 @@ mod faults;
 mod injected;
 mod installation;
 mod lan;
+mod local_writes;
 mod logs;
 mod machine;
 mod members;
@@ -35,6 +36,8 @@ mod readmission;
 mod region_restore;
 mod region_rollback;
 mod scenario;
+#[cfg(test)]
+mod scripts;
 mod slow_replicas;
 mod upgrade;
 mod wan;

@@ -56,10 +56,12 @@ impl World {
         if self.check_slow_replicas()? {
             self.run_recovery()?;
         }
-        self.recover_time()
+        self.recover_time()?;
+        self.check_write_stop()
     }
 
-    fn run_safety_phase(&mut self) -> Verdict {
+    /// Schedules the start of every replica, and of the clients.
+    pub fn start_cluster(&mut self) {
         for address in self.list_addresses() {
             let time_us = self.random.draw_uniform(0..=100 * MILLISECOND_US);
             self.schedule_event(time_us, Event::Start(address));
@@ -67,6 +69,10 @@ impl World {
         self.genesis.region_ids().for_each(|region| self.start_setup(region));
         self.schedule_event(0, Event::Wan(WanEvent::Tick));
         self.schedule_event(SECOND_US / 2, Event::Operation);
+    }
+
+    fn run_safety_phase(&mut self) -> Verdict {
+        self.start_cluster();
         let first_fault_us = self.random.draw_uniform(0..=3 * SECOND_US);
         self.schedule_event(first_fault_us, Event::Fault(FaultStep::Generate));
         if self.scenario.changes_members {
@@ -112,7 +118,7 @@ impl World {
     }
 
     /// Requires all the progress that the permanent faults allow.
-    fn run_recovery(&mut self) -> Verdict {
+    pub fn run_recovery(&mut self) -> Verdict {
         let addresses = self.list_live_addresses();
         addresses
             .iter()

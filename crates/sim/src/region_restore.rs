@@ -92,6 +92,12 @@ impl World {
         }
         self.coverage.count(Counter::RegionRestore);
         self.coverage.count_if(has_write, Counter::GlobalWriteLost);
+        self.restore_from_last_signing_point(region);
+        true
+    }
+
+    /// Replaces every disk of `region`, whose machines stay down until [`Self::start_region`].
+    pub fn restore_from_last_signing_point(&mut self, region: RegionId) {
         let mut entries = self.checker.truncate_to_last_signing_point(region);
         let last = entries.last().expect("the backup has a signing point");
         let peers = self.checker.list_unconfirmed_peers(region);
@@ -103,7 +109,6 @@ impl World {
         tracing::info!(%region, commit_index, "restored a region");
         entries.push(entry);
         self.write_disks(region, &entries, commit_index);
-        true
     }
 
     /// Empties every disk of `region`, whose machines stay down until [`Self::start_region`].

@@ -170,14 +170,14 @@ impl World {
         Ok(())
     }
 
-    fn find_leader(&self, region: RegionId) -> Option<ReplicaStatus> {
+    pub fn find_leader(&self, region: RegionId) -> Option<ReplicaStatus> {
         let processes = self.list_replicas(region).flat_map(|it| &self.machines[it].process);
         let statuses = processes.map(|process| process.replica.service.get_status());
         statuses.filter(|it| it.leader == Some(it.replica)).max_by_key(|it| it.term)
     }
 
     /// Returns the leader and its term.
-    fn wait_for_leader(&mut self, region: RegionId) -> Result<(Address, u64), Violation> {
+    pub fn wait_for_leader(&mut self, region: RegionId) -> Result<(Address, u64), Violation> {
         self.wait_until("there is a leader", |world| world.find_leader(region).is_some())?;
         let status = self.find_leader(region).expect("the condition holds");
         Ok((Address { region, replica: status.replica }, status.term))

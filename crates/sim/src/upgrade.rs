@@ -9,10 +9,8 @@ use std::collections::BTreeMap;
 use zledger_consensus::Entry;
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput};
 use zledger_types::encoding::Format;
-use zledger_types::service::ReceiptMode;
 use zledger_types::{
-    AdminAction, AdminRequest, Block, Command, Control, Head, ProtocolVersion, RegionId, Request,
-    TransferId,
+    AdminAction, Block, Command, Control, Head, ProtocolVersion, RegionId, Request,
 };
 
 use crate::check::{Verdict, require};
@@ -253,12 +251,7 @@ impl World {
     }
 
     fn create_activation(&mut self) -> Operation {
-        let (id, action) = (
-            TransferId(self.random.draw_bytes()),
-            AdminAction::ActivateProtocolVersion(NEW_VERSION),
-        );
-        let request = AdminRequest { id, operator: Default::default(), action };
-        Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
+        self.create_command(AdminAction::ActivateProtocolVersion(NEW_VERSION))
     }
 }
 

@@ -379,6 +379,7 @@ impl World {
             && self.scenario.get_slack_range().contains(&self.now_us)
             && self.wan.outage_messages.increment(self.now_us, period_us)
                 > MAX_PROMPT_MESSAGES_PER_PERIOD;
+        self.coverage.count_if(is_late, Counter::MessageDelayedInOutage);
         match is_late {
             true => arrival_us
                 .next_multiple_of(period_us)

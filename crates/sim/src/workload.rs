@@ -2,8 +2,8 @@
 
 use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
-    AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_CHANNEL_BATCH_SIZE,
-    RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
+    AccountAction, AccountId, AdminAction, AdminRequest, Amount, BankId, BulkIssuance, Currency,
+    MAX_CHANNEL_BATCH_SIZE, RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -78,6 +78,13 @@ impl World {
     ) {
         self.workload.required_count += 1;
         self.start_job(Job { region, replica, operation, is_required: true });
+    }
+
+    /// Returns an operator's command with a new id.
+    pub fn create_command(&mut self, action: AdminAction) -> Operation {
+        let id = TransferId(self.random.draw_bytes());
+        let request = AdminRequest { id, operator: Default::default(), action };
+        Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
     }
 
     /// Starts one random operation, and schedules the next.

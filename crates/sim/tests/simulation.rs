@@ -34,17 +34,6 @@ fn fixed_seeds_pass_and_reach_every_counter() {
 }
 
 #[test]
-fn proof_that_is_requested_during_a_restart_finds_its_transfer() {
-    assert_eq!(run_simulation(5_400_237, &Options::default()).violation, None);
-}
-
-#[test]
-fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {
-    let options = Options { size: Some((2, 5)), ..Options::default() };
-    assert_eq!(run_simulation(7079, &options).violation, None);
-}
-
-#[test]
 fn small_regions_recover_from_damage_or_power_loss_without_an_attestation() {
     for replica_count in [2, 3] {
         let options = Options {
@@ -84,14 +73,6 @@ fn reference_cluster_recovers_from_outages_of_4_and_24_hours() {
         assert_eq!(report.counts[counter], 1);
         assert!(report.elapsed_us > hours * 3_600_000_000);
     }
-}
-
-/// Seven connected regions keep waking each other, which must not make their timers exact.
-#[test]
-fn long_outage_of_one_region_in_eight_terminates() {
-    let options = Options { size: Some((8, 1)), outage_hours: Some(24), ..Options::default() };
-    let report = run_simulation(507_414, &options);
-    assert_eq!(report.violation, None);
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod monitoring;
 mod old_blocks;
 mod other_cluster;
 mod preconditions;
+mod proofs;
 mod quarantine;
 mod read_errors;
 mod region;

@@ -13,7 +13,7 @@ use zledger_types::{
 };
 
 use super::balances::Balances;
-use super::{Checker, Verdict, fail, require};
+use super::{Checker, LocalWrites, Verdict, fail, require};
 
 #[derive(Clone, Default)]
 pub(super) struct Chain {
@@ -34,6 +34,7 @@ pub(super) struct Chain {
     pub activated_version: ProtocolVersion,
     pub has_head_secret: bool,
     pub was_restored: bool,
+    pub local_writes: LocalWrites,
     /// By region.
     pub approved_epochs: [u32; zledger_types::MAX_REGION_COUNT],
     /// The regions of whose approved epoch no head is recorded yet.
@@ -204,6 +205,7 @@ impl Checker {
 
     fn execute_request(&mut self, request: &Request, events: &mut Events) -> Verdict {
         let (region, position) = (events.region, events.get_next_position());
+        self.check_local_write(region, request)?;
         let version = self.get_version(region);
         let balances = &mut self.chains[region.index()].balances;
         let mut outcome = Outcome::Settled;

@@ -55,7 +55,8 @@ impl Checker {
                 Ok(())
             }
             Control::Rebuild(step) => self.apply_rebuild_step(region, step),
-            Control::RaiseAlarm(alarm) => fail!(Stability, "region {region} raised {alarm:?}"),
+            Control::RaiseAlarm(alarm) => self.apply_alarm(region, alarm),
+            Control::StopLocalWrites => self.apply_write_stop(region),
             _ => Ok(()),
         }
     }

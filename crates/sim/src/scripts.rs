@@ -1,0 +1,85 @@
+//! Scripted situations, which do not depend on the faults that a seed draws.
+
+use zledger_consensus::DiskOrigin;
+use zledger_types::{ProtocolVersion, RegionId};
+
+use crate::check::Verdict;
+use crate::coverage::Counter;
+use crate::machine::Address;
+use crate::scenario::{HOUR_US, SECOND_US};
+use crate::upgrade::UpgradePlan;
+use crate::world::World;
+use crate::{Options, logs};
+
+/// Runs `script` on a cluster that has clients until the end of the safety phase, and no faults.
+fn run_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) {
+    let options = Options { changes_members: Some(false), loses_regions: Some(false), ..options };
+    let verdict = logs::capture_logs(seed, false, || {
+        let mut world = World::new(seed, &options);
+        world.scenario.trigger_probability = 0.0;
+        world.start_cluster();
+        script(&mut world)
+    });
+    assert_eq!(verdict, Ok(()), "seed {seed}");
+}
+
+/// Seven connected regions keep waking each other, which must not make their timers exact.
+#[test]
+fn long_outage_of_one_region_in_eight_terminates() {
+    let (size, outage_hours, max_event_count) = (Some((8, 1)), Some(24), Some(3_000_000));
+    run_script(0, Options { size, outage_hours, max_event_count, ..Options::default() }, |world| {
+        let outage_us = world.scenario.outage_us.clone().expect("the options have an outage");
+        world.run_until(outage_us.start)?;
+        world.isolate_region(RegionId(0), outage_us.end);
+        world.run_until(world.scenario.safety_end_us)?;
+        assert!(world.now_us > 24 * HOUR_US);
+        assert!(world.coverage.has_reached(Counter::MessageDelayedInOutage));
+        world.run_recovery()
+    });
+}
+
+/// Only the end of its log shows that the voter that is behind has no block after the backup.
+#[test]
+fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {
+    let options = Options { size: Some((2, 5)), outage_hours: Some(0), ..Options::default() };
+    run_script(7, options, |world| {
+        let wiped = Address { region: RegionId(0), replica: 4 };
+        assert_eq!(world.scenario.upgrade_plan, UpgradePlan::Partial);
+        world.run_until(world.scenario.safety_end_us)?;
+        world.run_recovery()?;
+        world.wait_until("the last blocks have no request", |world| {
+            world.checker.list_controls_after_signing_point(wiped.region).is_some()
+        })?;
+        world.restore_from_last_signing_point(wiped.region);
+        world.machines[wiped].format_disk(DiskOrigin::Replaced, [0; 16]);
+        world.run_until(world.now_us + 2 * SECOND_US)?;
+        world.start_region(wiped.region);
+        for address in world.list_replicas(wiped.region) {
+            assert_eq!(world.get_installed_version(address), ProtocolVersion::V3);
+        }
+        world.run_recovery()
+    });
+}
+
+/// A voter that has not heard from every other one would stay behind if the others left term 0
+/// without it. One lost disk would then leave no quorum.
+#[test]
+fn new_region_recovers_from_a_lost_disk_after_a_voter_was_cut_off_from_another() {
+    for replica_count in [4, 5] {
+        let size = Some((1, replica_count));
+        run_script(0, Options { size, outage_hours: Some(0), ..Options::default() }, |world| {
+            let replicas = Vec::from_iter(world.list_replicas(RegionId(0)));
+            world.cut_paths(&replicas[1..2], &replicas[..1], 3 * SECOND_US);
+            while world.is_true_on(&replicas, |status| status.term == 0) || world.now_us < 100_000 {
+                assert!(world.now_us < 10 * SECOND_US, "no election has started");
+                world.run_until(world.now_us + 20)?;
+            }
+            assert_eq!(world.checker.get_height(RegionId(0)), 0);
+            world.kill_process(replicas[3]);
+            world.machines[replicas[3]].format_disk(DiskOrigin::Replaced, [0; 16]);
+            world.run_recovery()?;
+            assert!(!world.coverage.has_reached(Counter::Attestation));
+            Ok(())
+        });
+    }
+}
