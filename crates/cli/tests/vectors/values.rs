@@ -60,6 +60,10 @@ pub fn list_values(history: &History) -> Vec<Value> {
             &Event::Control(Cow::Owned(Control::CountDownDrainLimits(250))),
         ),
         describe_value(
+            "stop of local writes",
+            &Event::Control(Cow::Owned(Control::StopLocalWrites)),
+        ),
+        describe_value(
             "banks that fra has debited",
             &Event::Control(Cow::Owned(Control::RecordDebitedBanks(
                 FRA,
