@@ -114,7 +114,7 @@ impl World {
         self.wait_for_replies("a local transfer is recorded after the resumption")
     }
 
-    fn draw_local_write(&mut self, region: RegionId) -> Operation {
+    pub fn draw_local_write(&mut self, region: RegionId) -> Operation {
         let credit_account = self.draw_account(region);
         let transfer = Transfer { credit_account, deadline_ms: None, ..self.draw_transfer(region) };
         Operation::Submit(vec![Request::Transfer(transfer)], ReceiptMode::Shared)

@@ -83,3 +83,34 @@ fn new_region_recovers_from_a_lost_disk_after_a_voter_was_cut_off_from_another()
         });
     }
 }
+
+/// An installed snapshot has no fingerprint of the derived files. Its start must not compare the last
+/// resolution of a channel with an archived block instead.
+#[test]
+fn replacement_starts_after_the_last_resolution_is_archived() {
+    let options = Options { size: Some((2, 3)), outage_hours: Some(0), ..Options::default() };
+    run_script(8, options, |world| {
+        let settings = &mut world.scenario.settings;
+        (settings.snapshot_interval, settings.state_root_interval) = (200, 200);
+        settings.background_bytes_per_second = 16 << 20;
+        world.run_until(world.scenario.safety_end_us)?;
+        world.run_recovery()?;
+        assert!(world.coverage.has_reached(Counter::Release));
+        let (region, end_us) = (RegionId(0), world.now_us + 120 * SECOND_US);
+        let (replicas, height) = (world.list_voters(region), world.checker.get_height(region));
+        while !world.is_true_on(&replicas, |status| status.storage.first_local_height > height) {
+            assert!(world.now_us < end_us, "block {height} is not removed");
+            for _ in 0..10 {
+                let operation = world.draw_local_write(region);
+                world.require_operation(region, None, operation);
+            }
+            world.wait_for_replies("the local transfers are recorded")?;
+        }
+        world.kill_process(replicas[2]);
+        world.machines[replicas[2]].format_disk(DiskOrigin::Replaced, [0; 16]);
+        world.run_recovery()?;
+        assert!(world.coverage.has_reached(Counter::SnapshotInstalled));
+        assert!(world.is_true_on(&replicas, |status| status.storage.first_local_height > height));
+        Ok(())
+    });
+}

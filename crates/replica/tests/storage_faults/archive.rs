@@ -8,7 +8,7 @@ use zledger_storage::Disk;
 use zledger_types::BankId;
 use zledger_types::service::{ServiceError, StorageStatus};
 
-use crate::corruption::{Corruption, corrupt_file, rewrite_snapshot};
+use crate::corruption::{Corruption, corrupt_file};
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns a region of three replicas with a store for each name, and a history that fills objects.
@@ -211,18 +211,6 @@ fn replacement_starts_from_a_snapshot_whose_own_block_is_archived() {
     region.start(2);
     region.wait_until("it is ready without the archive", |region| region.is_ready(2));
     stores[0].is_down.store(false, Ordering::Relaxed);
-    region.check_history();
-    assert_eq!(get_storage(&region, 2).damage_count, 0);
-}
-
-/// An installed snapshot has none, and the derived files are then compared with old blocks.
-#[test]
-fn snapshot_without_a_fingerprint_opens_beside_archived_blocks() {
-    let (mut region, _stores) = create_region(&["a"], true);
-    wait_until_removed(&mut region);
-    region.kill(2);
-    rewrite_snapshot(&region.machines[2].disk, |_, trailer| *trailer = None);
-    region.start(2);
     region.check_history();
     assert_eq!(get_storage(&region, 2).damage_count, 0);
 }

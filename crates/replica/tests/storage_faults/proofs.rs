@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
+use zledger_storage::Index;
 use zledger_types::{BankId, Genesis, ProtocolVersion, Signer, TransferId};
 
 use crate::region::Region;
@@ -32,13 +33,22 @@ fn proof_that_is_requested_during_a_restart_finds_its_transfer() {
     let (bank, id) = (BankId(1), TransferId([0; 16]));
     let service = region.get_service(follower);
     let expected = region.run_to_completion(service.prove_transfer(bank, id, None, Some(number)));
-    // The next snapshot has that checkpoint. Only execution verifies the id index after it.
+    // The last snapshot has that checkpoint, and the id index is flushed after it.
     region.send_transfers(400);
     region.run_for(5000);
+    region.settings.snapshot_interval = 1 << 30;
+    region.start(follower);
+    region.send_transfers(200);
+    region.run_for(5000);
+    let disk = Arc::new(region.machines[follower].disk.deep_copy());
+    let index = Index::open(disk, "derived-ids", region.settings.index).unwrap();
     region.machines[follower].is_executor_stalled = true;
     region.start(follower);
     let status = region.get_status(follower);
-    assert!(status.checkpoint >= number && status.waiting_for.is_some(), "{status:?}");
+    assert!(
+        status.checkpoint >= number && status.height < index.get_durable_height(),
+        "{status:?}"
+    );
 
     let service = region.get_service(follower);
     let mut request = pin!(service.prove_transfer(bank, id, None, Some(number)));
