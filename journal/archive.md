@@ -90,6 +90,10 @@ were written for a complete log, and three of them read it below its first index
 Attaching the archive before those checks would have been shorter. But a start would then fail in an outage, and the checks would
 prove nothing: an archived entry is verified against the same derived files.
 
+The script for the second row found another fault. Each new object postponed a replica's turn to upload, so one whose delay exceeded
+the time between two objects never archived or removed anything: replica 2 was still at height 1 when the others were at 3,170. A turn now
+ends before the next is scheduled.
+
 ## Why users cannot select it
 
 It needs state roots (`verified-snapshots.md`), and conflicts with checks that read every block:

@@ -113,7 +113,10 @@ impl Archiver {
             self.upload_numbers = vec![first_number; archive.conditions.len()];
             (self.verified_count, self.audit.0) = (first_number, context.incarnation);
         }
-        if count > self.certified.0 {
+        // A turn must end before the next is scheduled, or frequent roots would postpone it forever.
+        let is_turn_over =
+            archive.list_working().all(|it| self.upload_numbers[it] >= self.certified.0);
+        if count > self.certified.0 && is_turn_over {
             // The replicas take turns, so that usually only the first uploads to a shared store.
             self.certified = (count, now_us + u64::from(context.replica()) * 2 * IDLE_INTERVAL_US);
         }
