@@ -5,7 +5,10 @@ import re
 
 from test_checks import RecordTest, add_amount
 
+from promise_checker.checks.findings import Findings
+from promise_checker.checks.privacy import check_concealed_sums
 from promise_checker.history import get_owner
+from promise_checker.model import Model
 from promise_checker.record import IMPORT_METHOD, Exchange, Json
 from promise_checker.statements import Statement, list_statements
 
@@ -215,6 +218,15 @@ class PrivacyTest(RecordTest):
             lambda e: "/proof" in e.path and e.credential == "auditor" and e.is_final
         ).credential = "bank-1"
         self.assert_violation("concealed_sums", "head")
+
+    def test_one_region_never_conceals_its_sums(self) -> None:
+        for _exchange, _key, proof in self.history.proofs:
+            heads = proof.checkpoint.heads
+            if "va" in heads:
+                heads["va"] = heads["va"]._replace(is_concealed=False)
+        findings = Findings(())
+        check_concealed_sums(self.history, Model(self.history), findings)
+        self.assertEqual(findings.violations, [("region", "va; has no concealed head")])
 
     def test_bank_learns_that_the_account_of_another_does_not_exist(self) -> None:
         for exchange in self.record.exchanges:

@@ -44,6 +44,8 @@ def check_concealed_sums(history: History, _: Model, findings: Findings) -> None
         if head.is_concealed:
             height = head.blocks.size
             first_heights[head.region] = min(height, first_heights.get(head.region, height))
+    for region in sorted({head.region for _exchange, head in heads}):
+        findings.expect_true("region", region in first_heights, region, "has no concealed head")
     for exchange, head in heads:
         if head.region in first_heights and head.blocks.size >= first_heights[head.region]:
             findings.expect_true("head", head.is_concealed, exchange, head.region)
@@ -60,5 +62,5 @@ CHECKS = [
         check_bank_isolation,
         ("event", "incoming transfer", "report", "other bank", "other account"),
     ),
-    Check("privacy", check_concealed_sums, ("head",)),
+    Check("privacy", check_concealed_sums, ("region", "head")),
 ]
