@@ -1,0 +1,127 @@
+# The batch as the unit of a drain
+
+## Problem
+
+The reference drain takes about 20 s at a p99 ratio of 1.8. It must take 10 s, and should take 6.
+[drain-time.md](drain-time.md) shows that a faster pacer only raises the ratio, so the work must shrink. A drained
+transfer is one credit and one release on each of seven replicas. These are a follower's costs before this design.
+
+| Work | Where | CPU, ns | Written, B | Read, B |
+|---|---|---|---|---|
+| Receive, hash and log the hold | Node and log | 365 | 30 | |
+| Decode it, and hash its event and one node | Executor | About 200 | | |
+| Credit it, release its hold, digest both rows, insert its id | Executor | About 300 | | |
+| Read, verify and decode the outbox | Reader and executor | About 100 | | 33 |
+| Flush the id index; the mirror; results, padding and the live load | Background | 260 | 15; 8 | |
+| **All** | | **1,230** | **53** | **33** |
+
+The leader takes 2,260 ns. The totals of each thread and the bytes are measured, on the build before the merge. The division of
+the executor's 600 ns is estimated from [drain-cost.md](drain-cost.md). In a probe of the shared device, a byte read disturbed a commit
+about three times as much as a byte written, so the *device cost* below is 0.16 x written + 0.45 x read: 23.3.
+
+## The design
+
+The first plan changed everything from the source on: batches of 4,096 in columns, a header as the channel's leaf, one event
+per batch, an offset in each credit's position, and release plans in every replica's memory. Reading the consumers led to a
+smaller one, by three observations.
+
+- **The log is not a public format.** Only events, heads and the channels' leaves are hashed. A command can carry columns or
+  sums, and no auditor, verifier or SDK sees them.
+- **Each leader already reads what its followers need.** The destination's must hash every transfer, whoever built the tree.
+  The source's decodes every hold again, to compare the outcomes with the destination's totals.
+- **The cost of an event is its hashing, not its existence.** A view that borrows from the batch is nearly free.
+
+So the source, its batches of 256, its leaves, its masks and the WAN stay as they are. From version 4, the leaders prepare two
+commands, for backlogs only.
+
+**`DeliverPlannedOutcomes`** has a `ReleasePlan`: the sum and count of each payer's credited holds, the refused transfers, and
+the location of the next hold. No follower reads its outbox. Execution checks the plan against the balances first, and reads the
+outbox if that fails.
+
+**`DeliverPackedHolds`** has the batch in bit-packed columns, and the root of a tree of its transfers. Its decisions keep their
+indexes in the block, and **all share one leaf**: the hash of a `DecisionBatch` with the first index and sequence number, that root,
+the refusals, and the hash of the columns. A run of equal leaves costs at most three hashes per level. Evidence for a decision adds
+a `BatchProof`, with a path in the transfers' tree. It reveals the batch's size and its refusals' offsets and reasons, as an
+`OutcomeProof` does, and no other transfer.
+
+Events, positions and `events.size` are therefore unchanged, and so are the id index, feeds, statements, listings, flows, returns
+and cursors. Only code that hashes an event changes.
+
+**The id index** keeps a drain's keys in memory, and writes them afterwards. That needs no format.
+
+### Why the result equals sequential execution
+
+| Case | Reason |
+|---|---|
+| Refusals and deadlines | Each hold is still decided at execution, in order, by its block's time. The root covers the transfers, and not their outcomes |
+| Cancellation and expiry | They end before a batch enters its tree, and both commands are made only afterwards. Nothing prepared earlier can become stale. The destination's mask is packed with the batch |
+| A cancelled hold's refusal | The plan lists it as refused, and execution's own mask turns it into a skip. The plan never decides on a refund |
+| A deposed leader | A plan is a function of committed holds and certified outcomes, and applies only at the cursor |
+| A stopped channel | Final outcomes keep the outbox path, which can start inside any batch |
+| Returns | They are transfers with a reference, which names a position that has not changed |
+| A backlog of release 0.3 | Its outbox has the same batches, so it takes the new path once version 4 is active |
+
+### What followers trust
+
+They already execute the leader's holds without their proof. They now also take its plan, and its root of the transfers. The
+auditor checks both. A wrong root moves no money wrongly, because each replica executes and hashes the columns itself. It makes
+that batch's receipts unavailable, and must not quarantine a replica, since all have the same block.
+
+### Payment details
+
+Up to 4 KiB per transfer fit without another design. Each hashed form of a transfer has their salted digest. The columns get a
+last section with one compressed frame, which only the opaque hash of the columns covers, so no verifier and no replicated rule
+depends on a compressor. The source closes a batch at 256 KiB of uncompressed details. A plan has no details.
+
+## Measurements
+
+`measure_packing`, an example of `zledger-types`: 2,000 batches of 256, the lower quartile, and the range of three runs. **It ran in
+the dev profile, at a load average of 60 to 80,** so only the bytes and the paired ratios count. An optimized leaf and node took
+150 to 170 ns in [merkle-hashing.md](merkle-hashing.md). *Uniform* has 14-digit accounts and a time for each hold.
+
+| Per transfer | Reference, plain | Reference, new | Uniform, plain | Uniform, new |
+|---|---|---|---|---|
+| A hold in the log, B | 29.4 | **23.3** | 41.0 | **31.7** |
+| A plan in the log at 1% refunds; at 30%, B | | 4.9; 12.8 | | 8.6; 17.9 |
+| Read from the outbox by a follower, B | 29.4 | **0** | 41.0 | **0** |
+| Every replica: decode the holds, ns | 25-27 | 60-62 | 35-36 | 56-57 |
+| Every replica: the events' tree | 269-284 | **35-36** | 280-308 | **41-43** |
+| Every replica: hash and decode the outbox, or decode the plan | 47-50 | 19-21 | 66-69 | 15-16 |
+| The leader: encode; or pack and encode | 42-47 | 115-126 | 64-72 | 156-195 |
+| The leader: the transfers' tree | | 244-257 | | 249-261 |
+| The leader: build and encode the plan | | 72-87 | | 74-88 |
+
+A wrong guess: columns were expected to decode faster than rows. In this profile they are slower, so their gain is the bytes.
+
+## Steps
+
+Each works without the later ones. The gains are calculated from the figures above, and no drain has confirmed them yet.
+
+| Step | Format | Written; read, B | Device cost | A follower's CPU, ns |
+|---|---|---|---|---|
+| Before | | 53; 33 | 23.3 | 1,230 |
+| A. Release plans | Log | 58; 5 | 11.5 | -100 |
+| B. Postponed id index | None | 43; 5 | 9.1 | -100 |
+| C. Tallies by batch, and cheaper signing points | None | | | -100 |
+| D. Packed holds | Log | 37; 5 | 8.2 | 0 to +35 |
+| E. Shared leaves | Public | | | -130 to -240 |
+| F. One budget for the deferred work | None | | | After the drain |
+
+That is a third of the device cost, but only about 750 ns, half of which is the node's and the log's. So these steps should give
+10 s, and 6 s also needs cheaper rounds. The log gets 28 B per transfer, which puts the limit at 3.8 s instead of 3.6.
+
+## Options
+
+Only the codecs and the hashing were built. The others were rejected by calculation.
+
+| Option | Gain over this design | Why not |
+|---|---|---|
+| The source builds the columns and the transfers' tree | 6 B on the WAN, and about 110 ns on one replica of seven | The destination's leader must still verify the tree, or sign a root that it cannot prove. Seven source replicas would hash it too. The leaf, the masks and both external verifiers change, and old backlogs stay slow |
+| Batches of 4,096 | About 1 B, and 10 to 20 ns of overhead per batch | Masks and time changes have 8-bit offsets. A proof would hash for 1 ms, a batch with details would have 16 MiB, and a round needs only about 1,500 holds |
+| One event per batch, with an offset in a position | About 15 ns, for the repeated leaves | Every reader of events, every cursor and the API's positions change |
+| One event per outcome batch | 4 ns: at 1% refunds, 256 outcomes are six events already | A second new proof. At 30% refunds it would gain about 80 ns |
+| Plans in each replica's memory | 5 B of 28 | Memory follows the backlog, so it needs a cap, a file and a reload. Cancellations change closed plans. Refunds still come from the leader. It is the next design if the device stays the limit |
+| Sums by payee | Under 5 ns: a repeated payee's row is in the cache | Still to be measured in step C. Sums by payer stay, because distinct payers let a plan be checked before any change |
+| Plain leaves, with interleaved SHA-256 | No format | It keeps half of the hashing, and needs unsafe code |
+| Plain leaves, with subtree roots from the leader | No public format | The leader must predict every refusal, batches must be aligned, and an opaque subtree could hide any event |
+| Dropping the hash of the columns | About 20 ns | A rewritten block would keep its header, and each reader would have to hash the transfers' tree |
