@@ -1,0 +1,91 @@
+//! The fixed seeds, and the injected bugs that they must catch.
+
+use std::num::NonZero;
+use std::ops::{ControlFlow, Range};
+
+use zledger_sim::{Counter, Counts, InjectedBug, Options, Property, run_seeds, run_simulation};
+
+const FIXED_SEEDS: Range<u64> = 0..300;
+/// The fixed seeds have about 25 readmissions, too few to reach each of their paths reliably.
+const LOSS_SEEDS: Range<u64> = 300..380;
+const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
+
+fn get_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).min(12)
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_counter() {
+    let mut counts = Counts::default();
+    let with_losses =
+        Options { size: Some((4, 1)), loses_regions: Some(true), ..Options::default() };
+    for (seeds, options) in [(FIXED_SEEDS, Options::default()), (LOSS_SEEDS, with_losses)] {
+        let failure = run_seeds(seeds, &options, get_thread_count(), |report| {
+            counts += &report.counts;
+            match report.violation {
+                Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+                None => ControlFlow::Continue(()),
+            }
+        });
+        assert_eq!(failure.break_value(), None, "{options:?}");
+    }
+    let unreached: Vec<_> = Counter::ALL.iter().filter(|&&counter| counts[counter] == 0).collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+/// A replica that stops or panics does not count: the checker's own comparison must fail.
+fn assert_caught(bug: InjectedBug, expected: Property) {
+    let options = Options {
+        size: REFERENCE_SIZE,
+        outage_hours: Some(0),
+        injected_bug: Some(bug),
+        ..Options::default()
+    };
+    let seed = run_seeds(FIXED_SEEDS, &options, 2, |report| match report.violation {
+        Some(violation) if violation.property == expected => ControlFlow::Break(report.seed),
+        _ => ControlFlow::Continue(()),
+    });
+    let seed = seed.break_value().unwrap_or_else(|| panic!("no seed violates {expected:?}"));
+    let control = run_simulation(seed, &Options { injected_bug: None, ..options });
+    assert_eq!(control.violation, None, "seed {seed} fails without {bug:?} too");
+}
+
+#[test]
+fn acknowledgement_before_sync_is_caught() {
+    assert_caught(InjectedBug::AcknowledgeBeforeSync, Property::Durability);
+}
+
+#[test]
+fn double_credit_is_caught() {
+    assert_caught(InjectedBug::DoubleCredit, Property::ExactlyOnce);
+}
+
+#[test]
+fn credit_of_a_cancelled_hold_is_caught() {
+    assert_caught(InjectedBug::CreditCancelledHold, Property::ExactlyOnce);
+}
+
+#[test]
+fn refund_on_timer_is_caught() {
+    assert_caught(InjectedBug::RefundOnTimer, Property::ExactlyOnce);
+}
+
+#[test]
+fn vote_with_restored_disk_is_caught() {
+    assert_caught(InjectedBug::VoteWithRestoredDisk, Property::Durability);
+}
+
+#[test]
+fn vote_with_restored_region_is_caught() {
+    assert_caught(InjectedBug::VoteWithRestoredRegion, Property::Verifiability);
+}
+
+#[test]
+fn stale_read_is_caught() {
+    assert_caught(InjectedBug::StaleRead, Property::Linearizability);
+}
+
+#[test]
+fn inconsistent_cut_is_caught() {
+    assert_caught(InjectedBug::InconsistentCut, Property::Conservation);
+}
