@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use zledger_types::RegionId;
 
 use crate::check::{Verdict, require};
+use crate::coverage::Counter;
 use crate::scenario::{SECOND_US, Scenario};
+use crate::world::World;
 
 const MAX_EVENT_COUNT: u64 = 20_000_000;
 /// Added for each second of a long outage whose timers are exact.
@@ -64,5 +66,35 @@ impl Budget {
             "region {from} sent region {to} over {MAX_MESSAGES_PER_SECOND} messages in one second"
         );
         Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Network {
+    Wan,
+    Lan,
+}
+
+impl World {
+    /// During a long outage, delays the messages beyond each period's quota to the period's end.
+    ///
+    /// A message wakes its recipient, which then runs its overdue timers and sends to every peer.
+    /// Among enough connected regions, or replicas whose messages are reordered, that sustains
+    /// itself, and would simulate every tick. So would messages that are late by random amounts,
+    /// since each would be a wake-up of its own.
+    pub fn add_message_slack(&mut self, network: Network, arrival_us: u64) -> u64 {
+        let (period_us, range_us) = (self.scenario.timer_slack_us, self.scenario.get_slack_range());
+        let (messages, max_prompt_count) = match network {
+            Network::Wan => (&mut self.wan.outage_messages, 500),
+            Network::Lan => (&mut self.lan.outage_messages, 20_000),
+        };
+        let is_late = !self.scenario.has_exact_timers
+            && range_us.contains(&self.now_us)
+            && messages.increment(self.now_us, period_us) > max_prompt_count;
+        self.coverage.count_if(is_late, Counter::MessageDelayedInOutage);
+        match is_late {
+            true => arrival_us.next_multiple_of(period_us).min(range_us.end).max(arrival_us),
+            false => arrival_us,
+        }
     }
 }

@@ -7,6 +7,7 @@ use zledger_replica::{ConsensusInput, PeerMessage};
 use zledger_types::MAX_REPLICA_COUNT;
 use zledger_types::encoding::Format;
 
+use crate::budget::{Network, WindowCounter};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, Scenario};
@@ -22,16 +23,20 @@ pub(crate) struct Path {
     last_arrival_us: u64,
 }
 
-/// Indexed by region, sender and recipient.
-pub(crate) struct Lan(Vec<[[Path; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT]>);
+pub(crate) struct Lan {
+    /// Indexed by region, sender and recipient.
+    paths: Vec<[[Path; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT]>,
+    pub outage_messages: WindowCounter,
+}
 
 impl Lan {
     pub fn new(scenario: &Scenario) -> Self {
-        Self(vec![Default::default(); scenario.region_count.into()])
+        let paths = vec![Default::default(); scenario.region_count.into()];
+        Self { paths, outage_messages: WindowCounter::default() }
     }
 
     pub fn get_path(&mut self, from: Address, to: u8) -> &mut Path {
-        &mut self.0[from.region.index()][usize::from(from.replica)][usize::from(to)]
+        &mut self.paths[from.region.index()][usize::from(from.replica)][usize::from(to)]
     }
 }
 
@@ -59,6 +64,7 @@ impl World {
         if is_late {
             arrival_us += self.random.draw_logarithmic(MILLISECOND_US..=1000 * MILLISECOND_US);
         }
+        let arrival_us = self.add_message_slack(Network::Lan, arrival_us);
         self.schedule_event(arrival_us, Event::Message(from, to, Box::new(message)));
     }
 

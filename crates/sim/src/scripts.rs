@@ -38,6 +38,19 @@ fn long_outage_of_one_region_in_eight_terminates() {
     });
 }
 
+/// The replicas of one region do the same if some of their messages are late.
+#[test]
+fn long_outage_with_reordered_messages_terminates() {
+    let (size, outage_hours, max_event_count) = (Some((1, 9)), Some(24), Some(500_000));
+    run_script(0, Options { size, outage_hours, max_event_count, ..Options::default() }, |world| {
+        world.scenario.lan_reorder_probability = 0.2;
+        let start_us = world.scenario.get_slack_range().start;
+        world.run_until(start_us + 3 * world.scenario.timer_slack_us)?;
+        assert!(world.coverage.has_reached(Counter::MessageDelayedInOutage));
+        Ok(())
+    });
+}
+
 /// Only the end of its log shows that the voter that is behind has no block after the backup.
 #[test]
 fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {

@@ -15,7 +15,7 @@ use zledger_replica::{WanCommand, WanInput};
 use zledger_types::service::DetourPolicy;
 use zledger_types::{MAX_REGION_COUNT, PriorityClass, ProtocolVersion, RegionId};
 
-use crate::budget::WindowCounter;
+use crate::budget::{Network, WindowCounter};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::random::Random;
@@ -26,8 +26,6 @@ use crate::world::{Event, World};
 const TICK_US: u64 = 100 * MILLISECOND_US;
 const SILENCE_TIMEOUT_US: u64 = 3 * SECOND_US;
 const PRIORITY_CLASS_COUNT: usize = 3;
-/// See [`World::add_message_slack`].
-const MAX_PROMPT_MESSAGES_PER_PERIOD: u64 = 500;
 
 /// Ends `2n` and `2n + 1` form session `n`.
 type EndId = u64;
@@ -90,7 +88,7 @@ pub(crate) struct Wan {
     /// Of each active replica, for each other region.
     policies: Vec<(Address, RegionId, DetourPolicy)>,
     /// The messages in the current timer period of a long outage.
-    outage_messages: WindowCounter,
+    pub outage_messages: WindowCounter,
 }
 
 impl Wan {
@@ -181,7 +179,7 @@ impl World {
                 while self.draw_session_loss(via) {
                     arrival_us += 2 * self.draw_session_delay(address.region, region, via);
                 }
-                let arrival_us = self.add_message_slack(arrival_us);
+                let arrival_us = self.add_message_slack(Network::Wan, arrival_us);
                 if let Some(end) = self.wan.ends.get_mut(&id) {
                     end.priority_classes[priority_class as usize].push_back((arrival_us, payload));
                     self.schedule_event(arrival_us, Event::Wan(WanEvent::Arrival(id)));
@@ -366,27 +364,6 @@ impl World {
     fn is_running(&self, address: Address) -> bool {
         let process = self.machines[address].process.as_ref();
         process.is_some_and(|process| process.paused_until_us <= self.now_us)
-    }
-
-    /// During a long outage, delays the messages beyond each period's quota to the period's end.
-    ///
-    /// A message wakes its recipient, which then runs its overdue timers and sends to every peer.
-    /// Among enough connected regions that sustains itself, and would simulate every tick. So
-    /// would messages that are late by random amounts, since each would be a wake-up of its own.
-    fn add_message_slack(&mut self, arrival_us: u64) -> u64 {
-        let period_us = self.scenario.timer_slack_us;
-        let is_late = !self.scenario.has_exact_timers
-            && self.scenario.get_slack_range().contains(&self.now_us)
-            && self.wan.outage_messages.increment(self.now_us, period_us)
-                > MAX_PROMPT_MESSAGES_PER_PERIOD;
-        self.coverage.count_if(is_late, Counter::MessageDelayedInOutage);
-        match is_late {
-            true => arrival_us
-                .next_multiple_of(period_us)
-                .min(self.scenario.get_slack_range().end)
-                .max(arrival_us),
-            false => arrival_us,
-        }
     }
 
     fn draw_session_loss(&mut self, via: Option<RegionId>) -> bool {
