@@ -75,23 +75,22 @@ depends on a compressor. The source closes a batch at 256 KiB of uncompressed de
 
 ## Measurements
 
-`measure_packing`, an example of `zledger-types`: 2,000 batches of 256, the lower quartile, and the range of three runs. **It ran in
-the dev profile, at a load average of 60 to 80,** so only the bytes and the paired ratios count. An optimized leaf and node took
-150 to 170 ns in [merkle-hashing.md](merkle-hashing.md). *Uniform* has 14-digit accounts and a time for each hold.
+`measure_packing`, an example of `zledger-types`: 2,000 batches of 256, the lower quartile, and the range of three runs. A release
+build ran on a Xeon with SHA-NI at a load average of 220, so the paired ratios count more than the times. *Uniform* has 14-digit accounts and a time for each hold.
 
 | Per transfer | Reference, plain | Reference, new | Uniform, plain | Uniform, new |
 |---|---|---|---|---|
 | A hold in the log, B | 29.4 | **23.3** | 41.0 | **31.7** |
 | A plan in the log at 1% refunds; at 30%, B | | 4.9; 12.8 | | 8.6; 17.9 |
 | Read from the outbox by a follower, B | 29.4 | **0** | 41.0 | **0** |
-| Every replica: decode the holds, ns | 25-27 | 60-62 | 35-36 | 56-57 |
-| Every replica: the events' tree | 269-284 | **35-36** | 280-308 | **41-43** |
-| Every replica: hash and decode the outbox, or decode the plan | 47-50 | 19-21 | 66-69 | 15-16 |
-| The leader: encode; or pack and encode | 42-47 | 115-126 | 64-72 | 156-195 |
-| The leader: the transfers' tree | | 244-257 | | 249-261 |
-| The leader: build and encode the plan | | 72-87 | | 74-88 |
+| Every replica: decode the holds, ns | 16 | 41-44 | 22-23 | 39-40 |
+| Every replica: the events' tree | 208-212 | **27** | 208-216 | **33-34** |
+| Every replica: hash and decode the outbox, or decode the plan | 36 | 12-13 | 50-52 | 11 |
+| The leader: encode; or pack and encode | 33 | 84-87 | 43-44 | 99-100 |
+| The leader: the transfers' tree | | 188-191 | | 191-193 |
+| The leader: build and encode the plan | | 46-49 | | 51-53 |
 
-A wrong guess: columns were expected to decode faster than rows. In this profile they are slower, so their gain is the bytes.
+A wrong guess: columns were expected to decode faster than rows. Their first decoder is slower, so their gain is the bytes.
 
 ## Steps
 
@@ -103,11 +102,11 @@ Each works without the later ones. The gains are calculated from the figures abo
 | A. Release plans | Log | 58; 5 | 11.5 | -100 |
 | B. Postponed id index | None | 43; 5 | 9.1 | -100 |
 | C. Tallies by batch, and cheaper signing points | None | | | -100 |
-| D. Packed holds | Log | 37; 5 | 8.2 | 0 to +35 |
-| E. Shared leaves | Public | | | -130 to -240 |
+| D. Packed holds | Log | 37; 5 | 8.2 | 0 to +25 |
+| E. Shared leaves | Public | | | -180 |
 | F. One budget for the deferred work | None | | | After the drain |
 
-That is a third of the device cost, but only about 750 ns, half of which is the node's and the log's. So these steps should give
+That is a third of the device cost, but still about 750 ns, half of which is the node's and the log's. So these steps should give
 10 s, and 6 s also needs cheaper rounds. The log gets 28 B per transfer, which puts the limit at 3.8 s instead of 3.6.
 
 ## Options
@@ -116,7 +115,7 @@ Only the codecs and the hashing were built. The others were rejected by calculat
 
 | Option | Gain over this design | Why not |
 |---|---|---|
-| The source builds the columns and the transfers' tree | 6 B on the WAN, and about 110 ns on one replica of seven | The destination's leader must still verify the tree, or sign a root that it cannot prove. Seven source replicas would hash it too. The leaf, the masks and both external verifiers change, and old backlogs stay slow |
+| The source builds the columns and the transfers' tree | 6 B on the WAN, and about 85 ns on one replica of seven | The destination's leader must still verify the tree, or sign a root that it cannot prove. Seven source replicas would hash it too. The leaf, the masks and both external verifiers change, and old backlogs stay slow |
 | Batches of 4,096 | About 1 B, and 10 to 20 ns of overhead per batch | Masks and time changes have 8-bit offsets. A proof would hash for 1 ms, a batch with details would have 16 MiB, and a round needs only about 1,500 holds |
 | One event per batch, with an offset in a position | About 15 ns, for the repeated leaves | Every reader of events, every cursor and the API's positions change |
 | One event per outcome batch | 4 ns: at 1% refunds, 256 outcomes are six events already | A second new proof. At 30% refunds it would gain about 80 ns |
