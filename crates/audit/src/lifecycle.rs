@@ -90,7 +90,9 @@ impl<'a> Lifecycle<'a> {
     }
 
     fn from_decision(step: &'a EventProof, cut: &Cut) -> Option<Self> {
-        let Event::Decision { sequence, ref transfer, refusal } = step.event else { return None };
+        let Event::Decision { sequence, ref transfer, refusal, .. } = step.event else {
+            return None;
+        };
         let (source, destination) =
             (transfer.debit_account.region(), transfer.credit_account.region());
         let channel = cut.get_channel(source, destination).filter(|channel| {
@@ -133,7 +135,7 @@ impl<'a> Lifecycle<'a> {
         };
         let is_at_source = step.header.region == self.get_source();
         match (self.get_last_kind(), &step.event) {
-            (Hold, Event::Decision { sequence, transfer, refusal }) => {
+            (Hold, Event::Decision { sequence, transfer, refusal, .. }) => {
                 let kind = if refusal.is_some() { Refusal } else { Credit };
                 (step.header.region == self.get_destination() && is_same(*sequence, transfer))
                     .then_some((kind, *refusal))

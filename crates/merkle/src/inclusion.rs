@@ -95,7 +95,18 @@ pub fn verify_range(
     proof: &[Hash],
     head: &TreeHead,
 ) -> Result<(), ProofError> {
-    let (leaf_count, size) = (leaves.len() as u64, head.size);
+    check_root(compute_range_root(leaves, first_index, proof, head.size)?, head.root)
+}
+
+/// Returns the root that `proof` implies for a tree of `size` leaves, in which the non-empty `leaves`
+/// start at `first_index`.
+pub fn compute_range_root(
+    leaves: &[Hash],
+    first_index: u64,
+    proof: &[Hash],
+    size: u64,
+) -> Result<Hash, ProofError> {
+    let leaf_count = leaves.len() as u64;
     if leaf_count == 0 || leaf_count > size.saturating_sub(first_index) {
         return Err(ProofError::InvalidRange { first_index, leaf_count, size });
     }
@@ -103,7 +114,7 @@ pub fn verify_range(
     let root =
         reconstruct_root(leaves, &(first_index..first_index + leaf_count), 0..size, &mut reader)?;
     reader.check_exhausted()?;
-    check_root(root, head.root)
+    Ok(root)
 }
 
 /// Maps each subtree in the proof of `range` with `convert`, in the order of the proof.

@@ -39,7 +39,8 @@ pub use error::ProofError;
 pub use frontier::Frontier;
 pub use hash::Hash;
 pub use inclusion::{
-    narrow_range_proof, prove_inclusion, prove_range, verify_inclusion, verify_range,
+    compute_range_root, narrow_range_proof, prove_inclusion, prove_range, verify_inclusion,
+    verify_range,
 };
 pub use memory_tree::MemoryTree;
 pub use post_order::{count_nodes, get_post_order_index};

@@ -13,6 +13,7 @@ pub struct MemoryTree {
 
 impl MemoryTree {
     /// Builds the tree of `leaves`. Reuses their allocation, and allocates once per other level.
+    /// A run of equal leaves takes at most three hashes per level.
     pub fn from_leaves(leaves: Vec<Hash>) -> Self {
         Self::from_similar_tree(leaves, &Self::default())
     }
@@ -23,14 +24,17 @@ impl MemoryTree {
         let mut levels = Vec::with_capacity(level_count as usize);
         let mut nodes = leaves;
         while !nodes.is_empty() {
-            let (pairs, level) = (nodes.as_chunks().0, levels.len());
-            let similar_pairs = similar.get_level(level).as_chunks().0;
+            let (pairs, level) = (nodes.as_chunks::<2>().0, levels.len());
+            let similar_pairs = similar.get_level(level).as_chunks::<2>().0;
             let similar_parents = similar.get_level(level + 1);
-            let get_parent = |(index, pair): (usize, &[Hash; 2])| match similar_pairs.get(index) {
-                Some(similar_pair) if similar_pair == pair => similar_parents[index],
-                _ => hash_children(&pair[0], &pair[1]),
-            };
-            let parents = pairs.iter().enumerate().map(get_parent).collect();
+            let mut parents = Vec::with_capacity(pairs.len());
+            for (index, pair) in pairs.iter().enumerate() {
+                parents.push(match similar_pairs.get(index) {
+                    Some(similar_pair) if similar_pair == pair => similar_parents[index],
+                    _ if index > 0 && pairs[index - 1] == *pair => parents[index - 1],
+                    _ => hash_children(&pair[0], &pair[1]),
+                });
+            }
             levels.push(nodes);
             nodes = parents;
         }

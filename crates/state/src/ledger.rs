@@ -10,8 +10,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
-    Checkpoint, Command, Concealment, Genesis, Hash, Head, NumberedHold, Outcome, ProtocolVersion,
-    Reason, RegionId, Request, Transfer,
+    Checkpoint, Command, Concealment, Genesis, Hash, Head, HoldBatch, NumberedHold, Outcome,
+    ProtocolVersion, Reason, RegionId, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -319,7 +319,16 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
         let result = match command {
-            Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+            Command::DeliverPackedHolds(..) | Command::DeliverPlannedOutcomes(..)
+                if cross_region.administration.protocol_version < ProtocolVersion::V4 =>
+            {
+                None
+            }
+            Command::DeliverHolds(peer, holds) => self.deliver_holds(*peer, holds, outbox),
+            Command::DeliverPackedHolds(peer, packed) => {
+                self.deliver_holds(*peer, packed.get_holds(), outbox)
+            }
+            Command::DeliverOutcomes(peer, _) | Command::DeliverPlannedOutcomes(peer, ..)
                 if cross_region.is_channel_final(*peer) =>
             {
                 None
@@ -343,23 +352,32 @@ impl Ledger {
             Command::Control(zledger_types::Control::AdoptReadmission(adoption)) => {
                 self.adopt_readmission(adoption).map(|()| Ok(CommandResult::Applied))
             }
-            Command::DeliverHolds(peer, channel_batch)
-                if cross_region.administration.readmissions.dictated_outcomes.is_some() =>
-            {
-                Some(self.deliver_dictated_holds(*peer, channel_batch, outbox))
-            }
-            Command::DeliverHolds(peer, channel_batch) => {
-                (cross_region.get_channel(*peer)).map(|channel| {
-                    channel.deliver_holds(channel_batch, self.chain.get_unix_ms(), balances, outbox)
-                })
-            }
-            Command::DeliverOutcomes(peer, channel_batch) => (cross_region.get_channel(*peer))
-                .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
+            Command::DeliverOutcomes(peer, channel_batch)
+            | Command::DeliverPlannedOutcomes(peer, channel_batch, _) => (cross_region
+                .get_channel(*peer))
+            .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
             Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
             Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),
         };
         result.unwrap_or(Ok(CommandResult::Ignored))
+    }
+
+    /// Returns `None` if `source` is no peer, or its channel has stopped.
+    fn deliver_holds(
+        &mut self,
+        source: RegionId,
+        holds: &HoldBatch,
+        outbox: &mut impl Outbox,
+    ) -> Option<io::Result<CommandResult>> {
+        if self.cross_region.is_channel_final(source) {
+            return None;
+        }
+        if self.cross_region.administration.readmissions.dictated_outcomes.is_some() {
+            return Some(self.deliver_dictated_holds(source, holds, outbox));
+        }
+        let channel = self.cross_region.get_channel(source)?;
+        Some(channel.deliver_holds(holds, self.chain.get_unix_ms(), &mut self.balances, outbox))
     }
 
     fn add_signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {

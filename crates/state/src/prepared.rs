@@ -6,7 +6,7 @@
 
 use zledger_merkle::{Hash, MemoryTree, hash_leaf};
 use zledger_types::encoding::Format;
-use zledger_types::{Block, Command, Event};
+use zledger_types::{Block, Command, DecisionBatch, Event};
 
 use crate::results::{create_request_event, visit_command_events};
 use crate::{BlockResults, CommandResult};
@@ -27,16 +27,21 @@ impl PreparedBlock {
         let weight = block.commands.iter().map(Command::get_weight).sum::<usize>();
         let mut hasher = EventHasher::with_capacity(block.requests.len() + weight);
         hasher.push_placeholders(block.requests.len());
-        let predict_command = |command| {
+        let predict_command = |command: &Command| {
             let first_index = hasher.leaves.len();
             match command {
-                &Command::DeliverHolds(..) => {
+                Command::DeliverPackedHolds(_, packed) if packed.has_shared_leaf() => {
+                    hasher.push_placeholders(command.get_weight());
+                }
+                Command::DeliverHolds(..) | Command::DeliverPackedHolds(..) => {
                     let result = CommandResult::Decided(Vec::new());
                     visit_command_events((command, &result), &mut |event| {
                         hasher.push_event(&event)
                     });
                 }
-                Command::DeliverOutcomes(_, channel_batch) if channel_batch.is_valid() => {
+                _ if let Some((_, channel_batch)) = command.get_outcomes()
+                    && channel_batch.is_valid() =>
+                {
                     // Without the refunded transfers, only the releases are visited.
                     let result = CommandResult::Resolved(Vec::new());
                     visit_command_events((command, &result), &mut |_| hasher.push_placeholders(1));
@@ -69,6 +74,13 @@ impl PreparedBlock {
         }
         let pairs = self.block.commands.iter().zip(&results.commands);
         for (pair, &(mut index)) in pairs.zip(&self.first_indexes) {
+            if let (Command::DeliverPackedHolds(_, packed), CommandResult::Decided(refusals)) = pair
+                && let Some(batch) =
+                    packed.create_decision_batch(hasher.leaves.len() as u32, refusals)
+            {
+                hasher.push_shared_leaf(&batch, packed.get_holds().transfers.len());
+                continue;
+            }
             visit_command_events(pair, &mut |event| {
                 match event {
                     Event::Decision { refusal: None, .. } => {
@@ -99,6 +111,10 @@ impl EventHasher {
         self.buffer.clear();
         event.encode_into(&mut self.buffer);
         self.leaves.push(hash_leaf(&self.buffer));
+    }
+
+    pub fn push_shared_leaf(&mut self, batch: &DecisionBatch, count: usize) {
+        self.leaves.resize(self.leaves.len() + count, batch.compute_hash());
     }
 
     fn push_placeholders(&mut self, count: usize) {

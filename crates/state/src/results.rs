@@ -1,12 +1,13 @@
 //! The results of a block, from which its events can be rebuilt without the state.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::MemoryTree;
+use zledger_merkle::{Hash, MemoryTree};
 use zledger_types::{
-    Block, Command, Control, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch, Reason,
-    Refusal, RegionId, Request, Transfer,
+    Block, Command, Control, DecisionBatch, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch,
+    Reason, Refusal, RegionId, Request, Transfer,
 };
 
 use crate::prepared::EventHasher;
@@ -70,7 +71,8 @@ impl BlockResults {
             return Some(create_request_event(&block.requests[index], *self.outcomes.get(index)?));
         };
         for pair in block.commands.iter().zip(&self.commands) {
-            if let (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) = pair
+            if let (Some((_, channel_batch)), CommandResult::Decided(_)) =
+                (pair.0.get_holds(), pair.1)
                 && offset >= channel_batch.transfers.len()
             {
                 offset -= channel_batch.transfers.len();
@@ -93,12 +95,77 @@ impl BlockResults {
 
     /// Hashes the events of `block`.
     pub fn build_tree(&self, block: &Block) -> MemoryTree {
-        let mut event_count = 0;
-        self.visit_events(block, |_| event_count += 1);
-        let mut hasher = EventHasher::with_capacity(event_count);
-        self.visit_events(block, |event| hasher.push_event(&event));
-        MemoryTree::from_leaves(hasher.leaves)
+        MemoryTree::from_leaves(self.list_leaves(block, 0..u32::MAX))
     }
+
+    /// Returns the leaves of those events at `indexes` that `block` has.
+    pub fn list_leaves(&self, block: &Block, indexes: Range<u32>) -> Vec<Hash> {
+        let weight = block.commands.iter().map(Command::get_weight).sum::<usize>();
+        let mut hasher =
+            EventHasher::with_capacity(indexes.len().min(block.requests.len() + weight));
+        self.visit_parts(block, indexes, |part| match part {
+            Part::Event(event) => hasher.push_event(&event),
+            Part::Run(batch, _, offsets) => hasher.push_shared_leaf(&batch, offsets.len()),
+        });
+        hasher.leaves
+    }
+
+    /// Returns those events at `indexes` that `block` has, in the form that evidence needs: each run
+    /// of decisions that share a leaf starts with its proof.
+    pub fn list_proven_events<'a>(
+        &'a self,
+        block: &'a Block,
+        indexes: Range<u32>,
+    ) -> Vec<Event<'a>> {
+        let mut events = Vec::new();
+        self.visit_parts(block, indexes, |part| match part {
+            Part::Event(event) => events.push(event),
+            Part::Run(batch, holds, offsets) => events.extend(batch.prove_run(holds, offsets)),
+        });
+        events
+    }
+
+    fn visit_parts<'a>(
+        &'a self,
+        block: &'a Block,
+        indexes: Range<u32>,
+        mut visit: impl FnMut(Part<'a>),
+    ) {
+        let requests = block.requests.iter().zip(&self.outcomes);
+        let mut index = requests.len() as u32;
+        for (request, &outcome) in requests.take(indexes.end as usize).skip(indexes.start as usize)
+        {
+            visit(Part::Event(create_request_event(request, outcome)));
+        }
+        for pair in block.commands.iter().zip(&self.commands) {
+            if let (Command::DeliverPackedHolds(_, packed), CommandResult::Decided(refusals)) = pair
+                && packed.has_shared_leaf()
+            {
+                let (holds, first_index) = (packed.get_holds(), index);
+                index += holds.transfers.len() as u32;
+                let (start, end) = (indexes.start.max(first_index), indexes.end.min(index));
+                if start < end
+                    && let Some(batch) = packed.create_decision_batch(first_index, refusals)
+                {
+                    visit(Part::Run(batch, holds, start - first_index..end - first_index));
+                }
+                continue;
+            }
+            visit_command_events(pair, &mut |event| {
+                if indexes.contains(&index) {
+                    visit(Part::Event(event));
+                }
+                index += 1;
+            });
+        }
+    }
+}
+
+/// Consecutive events with one leaf.
+enum Part<'a> {
+    Event(Event<'a>),
+    /// The decisions at these offsets.
+    Run(DecisionBatch, &'a HoldBatch, Range<u32>),
 }
 
 pub(crate) fn create_request_event(request: &Request, outcome: Outcome) -> Event<'_> {
@@ -117,13 +184,16 @@ pub(crate) fn visit_command_events<'a>(
     visit: &mut impl FnMut(Event<'a>),
 ) {
     match pair {
-        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(refusals)) => {
+        (command, CommandResult::Decided(refusals))
+            if let Some((_, channel_batch)) = command.get_holds() =>
+        {
             visit_decisions(channel_batch, refusals, visit);
         }
-        (Command::DeliverOutcomes(peer, channel_batch), result)
-            if let Some((refunded, skips)) = result.get_resolution() =>
+        (command, result)
+            if let Some((peer, channel_batch)) = command.get_outcomes()
+                && let Some((refunded, skips)) = result.get_resolution() =>
         {
-            visit_resolutions(*peer, channel_batch, refunded, skips, visit)
+            visit_resolutions(peer, channel_batch, refunded, skips, visit)
         }
         (Command::ExpireHolds(holds), CommandResult::Expired(flags)) => {
             let expired = holds.iter().zip(flags).filter(|&(_, &is_expired)| is_expired);
@@ -154,6 +224,7 @@ fn visit_decisions<'a>(
             sequence: channel_batch.first_sequence + u64::from(offset),
             transfer: Cow::Borrowed(transfer),
             refusal: refusals.next_if(|next| next.offset == offset).map(|next| next.reason),
+            batch_proof: None,
         });
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{Format, Tag, append_encoding, deliveries};
 use crate::{
     Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, NumberedHold, OutcomeBatch,
-    ProtocolVersion, RegionId, Request, TreeHead,
+    PackedHolds, ProtocolVersion, RegionId, ReleasePlan, Request, TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -69,9 +69,32 @@ pub enum Command {
     DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeBatch, u64),
     /// Refunds each of these holds whose deadline has passed, if it never left the region.
     ExpireHolds(Vec<NumberedHold>),
+    /// Like `DeliverHolds`, in fewer bytes.
+    DeliverPackedHolds(RegionId, Box<PackedHolds>),
+    /// Like `DeliverOutcomes`, with what execution would otherwise read from the outbox.
+    DeliverPlannedOutcomes(RegionId, OutcomeBatch, Box<ReleasePlan>),
 }
 
 impl Command {
+    /// Returns the source and the channel batch, if the command delivers holds in either form.
+    pub fn get_holds(&self) -> Option<(RegionId, &HoldBatch)> {
+        match self {
+            Self::DeliverHolds(source, holds) => Some((*source, holds)),
+            Self::DeliverPackedHolds(source, packed) => Some((*source, packed.get_holds())),
+            _ => None,
+        }
+    }
+
+    /// Returns the deciding region and the channel batch, if the command delivers a leaf of that
+    /// region's outcome stream in either form.
+    pub fn get_outcomes(&self) -> Option<(RegionId, &OutcomeBatch)> {
+        match self {
+            Self::DeliverOutcomes(peer, outcomes)
+            | Self::DeliverPlannedOutcomes(peer, outcomes, _) => Some((*peer, outcomes)),
+            _ => None,
+        }
+    }
+
     /// Returns the bytes that the command has in the encoding of a block.
     pub fn encode_in_block(&self) -> Vec<u8> {
         let mut buffer = Vec::new();
@@ -88,7 +111,9 @@ impl Command {
             Self::DeliverFinalOutcomes(certified, channel_batch, _) => {
                 ProtocolVersion::V3.max(certified.get_version()).max(channel_batch.get_version())
             }
-            Self::ExpireHolds(_) => ProtocolVersion::V4,
+            Self::ExpireHolds(_)
+            | Self::DeliverPackedHolds(..)
+            | Self::DeliverPlannedOutcomes(..) => ProtocolVersion::V4,
         }
     }
 
@@ -96,7 +121,9 @@ impl Command {
     pub fn get_weight(&self) -> usize {
         match self {
             Self::DeliverHolds(_, channel_batch) => channel_batch.transfers.len(),
+            Self::DeliverPackedHolds(_, packed) => packed.get_holds().transfers.len(),
             Self::DeliverOutcomes(_, channel_batch)
+            | Self::DeliverPlannedOutcomes(_, channel_batch, _)
             | Self::DeliverFinalOutcomes(_, channel_batch, _) => channel_batch.count as usize,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,

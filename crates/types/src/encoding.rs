@@ -3,6 +3,7 @@
 //! The tag separates the domains of hashes and signatures, so that bytes of one format are never
 //! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
+pub(crate) mod columns;
 pub(crate) mod deliveries;
 mod released;
 mod sample;
@@ -47,6 +48,8 @@ pub enum Tag {
     RoutedMessage = 24,
     RelayedEnvelope = 23,
     CancellationMask = 25,
+    DecisionBatch = 26,
+    Transfer = 27,
     Alarm = 32,
     CertifiedHead = 41,
     Statement = 33,

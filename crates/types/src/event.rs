@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 
-use serde::{Deserialize, Serialize};
-
 use crate::encoding::{Format, Tag, deliveries};
-use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+use crate::{
+    AccountId, BatchProof, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer,
+};
 
 /// A command together with its result. It borrows from its block where it can.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// A client's request was executed. With [`Outcome::Held`] this is a *hold*.
     Request {
@@ -25,6 +25,9 @@ pub enum Event<'a> {
         transfer: Cow<'a, Transfer>,
         /// The reason why the transfer was not credited.
         refusal: Option<Reason>,
+        /// Only evidence has it, in the first of a run of decisions that share a leaf. See
+        /// [`compute_event_leaves`](crate::compute_event_leaves).
+        batch_proof: Option<Box<BatchProof>>,
     },
     /// The source released consecutive holds, all of which were credited.
     Release {
@@ -81,6 +84,7 @@ impl Format for Event<'_> {
                 request.get_version().max(reason.get_version())
             }
             Self::Request { request, .. } => request.get_version(),
+            Self::Decision { batch_proof: Some(_), .. } => ProtocolVersion::V4,
             Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
             Self::Decision { transfer, refusal: Some(reason), .. }
             | Self::Refund { transfer, reason, .. } => {
@@ -139,8 +143,8 @@ impl Event<'_> {
             Self::Request { request, outcome } => {
                 Event::Request { request: to_owned(request), outcome }
             }
-            Self::Decision { sequence, transfer, refusal } => {
-                Event::Decision { sequence, transfer: to_owned(transfer), refusal }
+            Self::Decision { sequence, transfer, refusal, batch_proof } => {
+                Event::Decision { sequence, transfer: to_owned(transfer), refusal, batch_proof }
             }
             Self::Release { destination, first_sequence, count } => {
                 Event::Release { destination, first_sequence, count }

@@ -22,11 +22,13 @@ mod channel_encoding;
 mod checkpoint;
 mod concealment;
 mod credential;
+mod decision_batch;
 mod directory;
 mod disk;
 mod drain_timer;
 pub mod encoding;
 mod event;
+mod event_encoding;
 mod extension;
 mod genesis;
 mod head;
@@ -38,12 +40,14 @@ mod members;
 mod membership;
 mod money;
 mod note;
+mod packed_holds;
 mod payment_key;
 mod performance;
 mod proof;
 mod readmission;
 mod receipt;
 mod reference;
+mod release_plan;
 mod replica_proof;
 mod request;
 pub mod service;
@@ -78,6 +82,9 @@ pub use credential::{
     ClientIdentity, CredentialId, CredentialStatus, Credentials, INITIAL_HOLDER, InitialCredential,
     IssuedCredential, MAX_CREDENTIAL_COUNT, MAX_HOLDER_BYTES,
 };
+pub use decision_batch::{
+    BatchProof, DecisionBatch, InvalidBatchProof, compute_event_leaves, compute_transfer_root,
+};
 pub use directory::{
     BankIdentifier, DebitScope, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT,
     MalformedBankIdentifier,
@@ -102,6 +109,7 @@ pub use members::{
 pub use membership::{Applicant, Enrollment, InvalidEndpoints, MemberChange, Membership};
 pub use money::{Amount, AmountError, Currency, Tally, UnknownCurrency};
 pub use note::sign_checkpoint_note;
+pub use packed_holds::PackedHolds;
 pub use payment_key::{
     PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, Precondition, is_placeholder,
 };
@@ -115,6 +123,7 @@ pub use readmission::{
 pub use receipt::{Receipt, ReceiptError};
 pub use reference::{MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
 pub use reference::{PaymentDetails, PaymentOrigin, PaymentSummary, PaymentType, Reference};
+pub use release_plan::{HoldLocation, PayerSum, ReleasePlan};
 pub use replica_proof::{Listing, ReplicaProof};
 pub use request::{
     AccountAction, BulkIssuance, MAX_BATCH_SIZE, MAX_REFERENCE_BYTES, MAX_RETURN_COUNT,

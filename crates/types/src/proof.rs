@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::verify_range;
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeBatch, ProtocolVersion, TreeHead};
+use crate::{
+    BlockHeader, Checkpoint, Event, Hash, OutcomeBatch, ProtocolVersion, TreeHead,
+    compute_event_leaves,
+};
 
 /// Proves a transfer's events against the root of the first `checkpoint.number` checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +75,7 @@ impl EventRangeProof {
     /// Returns whether the header tree `blocks` commits to the events.
     pub fn is_included_in(&self, blocks: &TreeHead) -> bool {
         let Self { events, first_index, event_hashes, header, header_hashes } = self;
-        let leaves: Vec<_> = events.iter().map(Event::compute_hash).collect();
+        let Ok(leaves) = compute_event_leaves(events, *first_index) else { return false };
         verify_range(&leaves, (*first_index).into(), event_hashes, &header.events).is_ok()
             && header.height.checked_sub(1).is_some_and(|index| {
                 verify_range(&[header.compute_hash()], index, header_hashes, blocks).is_ok()

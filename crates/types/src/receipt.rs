@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{ProofError, verify_range};
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Event, Genesis, Hash, ProtocolVersion, ReplicaSignature, SignatureError};
+use crate::{
+    BlockHeader, Event, Genesis, Hash, InvalidBatchProof, ProtocolVersion, ReplicaSignature,
+    SignatureError, compute_event_leaves,
+};
 
 /// Evidence for consecutive events of one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +42,7 @@ impl Receipt {
 
     /// Checks only the proof.
     pub fn verify_events(&self) -> Result<(), ReceiptError> {
-        let leaves: Vec<_> = self.events.iter().map(Event::compute_hash).collect();
+        let leaves = compute_event_leaves(&self.events, self.first_index)?;
         Ok(verify_range(&leaves, self.first_index.into(), &self.proof, &self.header.events)?)
     }
 }
@@ -50,6 +53,8 @@ impl Receipt {
 pub enum ReceiptError {
     #[error("the events are not in the receipt's block: {0}")]
     Proof(#[from] ProofError),
+    #[error(transparent)]
+    BatchProof(#[from] InvalidBatchProof),
     #[error(transparent)]
     Signature(#[from] SignatureError),
 }

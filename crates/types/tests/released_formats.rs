@@ -13,6 +13,7 @@ fn released_variants_are_unchanged() {
         .add_shared::<CertifiedHead>()
         .add_shared::<Checkpoint>()
         .add_shared::<CheckpointProposal>()
+        .add_shared::<DecisionBatch>()
         .add_shared::<DiskAttestation>()
         .add_shared::<EndorsedMemberSet>()
         .add_shared::<Enrollment>()

@@ -253,7 +253,7 @@ impl Machine {
                     format!("the outcome is {outcome:?}; expected {expected:?}")
                 })
             }
-            Event::Decision { sequence, ref transfer, refusal } => {
+            Event::Decision { sequence, ref transfer, refusal, .. } => {
                 let peer = self.require_peer(transfer.debit_account.region())?;
                 require_rule(transfer.credit_account.region() == self.region, || {
                     "the credit account is in another region".into()

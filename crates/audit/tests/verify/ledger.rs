@@ -85,7 +85,12 @@ fn create_blocks() -> [Vec<Vec<Event<'static>>>; 2] {
         request: Cow::Owned(Request::Transfer(create_transfer(number))),
         outcome,
     };
-    let decide = |sequence, transfer, refusal| Event::Decision { sequence, transfer, refusal };
+    let decide = |sequence, transfer, refusal| Event::Decision {
+        sequence,
+        transfer,
+        refusal,
+        batch_proof: None,
+    };
     let release = |first_sequence| Event::Release { destination: FRA, first_sequence, count: 1 };
     let refund = |reason| Event::Refund { sequence: 1, transfer: own(4), reason };
     let mut requests =

@@ -40,7 +40,7 @@ impl Evidence<'_> {
 
     /// Returns `None` unless `event` is the decision on the key of `hold`.
     fn judge_decided(&self, sequence: u64, hold: &Transfer, event: &Event) -> Option<Verdict> {
-        let Event::Decision { sequence: decided_sequence, transfer, refusal } = event else {
+        let Event::Decision { sequence: decided_sequence, transfer, refusal, .. } = event else {
             return None;
         };
         let identify = |it: &Transfer| (it.debit_account.region(), it.get_key());

@@ -77,3 +77,14 @@ fn source_errors_propagate() {
 fn reading_an_incomplete_subtree_panics() {
     let _ = create_tree(3).get_node(1, 1);
 }
+
+#[test]
+fn runs_of_equal_leaves_have_the_root_of_any_other_leaves() {
+    for (first_length, run_length) in (0..9).flat_map(|first| (1..40).map(move |run| (first, run)))
+    {
+        let runs = [(b"a", first_length), (b"b", run_length), (b"a", 5)];
+        let leaves =
+            runs.map(|(data, length)| vec![zledger_merkle::hash_leaf(data); length]).concat();
+        assert_eq!(MemoryTree::from_leaves(leaves.clone()).head().root, compute_root(&leaves));
+    }
+}

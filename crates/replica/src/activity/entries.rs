@@ -5,8 +5,8 @@ use std::ops::Range;
 use zledger_state::CommandResult;
 use zledger_types::service::{AccountEntry, Direction, EntryKind};
 use zledger_types::{
-    AccountAction, AccountId, Amount, Command, Currency, Event, Outcome, Position, Reason,
-    RegionId, Request, Transfer, TransferId, get_unix_ms,
+    AccountAction, AccountId, Amount, Currency, Event, Outcome, Position, Reason, RegionId,
+    Request, Transfer, TransferId, get_unix_ms,
 };
 
 use super::ChannelCounts;
@@ -167,7 +167,7 @@ pub(super) fn visit_entries(block: &ExecutedBlock, mut visit: impl FnMut(Borrowe
 pub(super) fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
     let commands = block.block.commands.iter().zip(&block.record.results.commands);
     let channel_batches = commands.filter_map(|pair| match pair {
-        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) => Some(channel_batch),
+        (command, CommandResult::Decided(_)) => Some(command.get_holds()?.1),
         _ => None,
     });
     channel_batches.flat_map(|channel_batch| {

@@ -45,7 +45,8 @@ impl Delivery {
     pub fn new(command: &Command, min_prefetch_count: usize) -> Self {
         let (bytes, weight) = (Bytes::from(command.encode_in_block()), command.get_weight());
         let (kind, deadlines_ms) = match command {
-            Command::DeliverHolds(source, holds) => {
+            Command::DeliverHolds(source, _) | Command::DeliverPackedHolds(source, _) => {
+                let (_, holds) = command.get_holds().expect("the command delivers holds");
                 let deadlines_ms = holds.transfers.iter().filter_map(|hold| hold.deadline_ms);
                 (DeliveryKind::Holds(*source), deadlines_ms.collect())
             }
@@ -53,7 +54,9 @@ impl Delivery {
                 let deadlines_ms = holds.iter().filter_map(|hold| hold.transfer.deadline_ms);
                 (DeliveryKind::Expiry, deadlines_ms.collect())
             }
-            Command::DeliverOutcomes(source, _) => (DeliveryKind::Outcomes(*source), Vec::new()),
+            Command::DeliverOutcomes(source, _) | Command::DeliverPlannedOutcomes(source, ..) => {
+                (DeliveryKind::Outcomes(*source), Vec::new())
+            }
             Command::DeliverFinalOutcomes(certified, ..) => {
                 (DeliveryKind::Outcomes(certified.head.region), Vec::new())
             }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Command, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
+    Checkpoint, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
 };
 
 use super::{ExecutedBlock, History};
@@ -20,16 +20,8 @@ impl ExecutedBlock {
     pub fn list_received_outcomes(
         &self,
     ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeBatch)> {
-        self.block.commands.iter().zip(&self.record.results.commands).filter_map(
-            |pair| match pair {
-                (Command::DeliverOutcomes(peer, channel_batch), result)
-                    if result.is_resolution() =>
-                {
-                    Some((*peer, channel_batch))
-                }
-                _ => None,
-            },
-        )
+        let pairs = self.block.commands.iter().zip(&self.record.results.commands);
+        pairs.filter(|(_, result)| result.is_resolution()).filter_map(|pair| pair.0.get_outcomes())
     }
 }
 

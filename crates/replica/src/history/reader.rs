@@ -229,7 +229,7 @@ impl<'a> HistoryReader<'a> {
                 let transfer = event.get_transfer().expect("only a transfer is held");
                 self.get_hold_status(transfer, sequence)?
             }
-            Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
+            Event::Decision { sequence, ref transfer, refusal: Some(reason), .. } => {
                 let source = transfer.debit_account.region();
                 // An operator's verdict has the same reason, but precedes the source's refund.
                 let is_cancelled =

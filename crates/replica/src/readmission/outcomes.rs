@@ -101,7 +101,7 @@ impl<'a> ReceiptOutcomes<'a> {
         let events = || receipts.iter().flat_map(|receipt| &receipt.events);
         let mut decisions = BTreeMap::new();
         for event in events() {
-            if let Event::Decision { sequence, transfer, refusal } = event {
+            if let Event::Decision { sequence, transfer, refusal, .. } = event {
                 let (key, outcome) =
                     ((transfer.debit_account.region(), *sequence), (&**transfer, *refusal));
                 require(*decisions.entry(key).or_insert(outcome) == outcome, || {

@@ -173,10 +173,14 @@ fn add_block(traffic: &mut ChannelTraffic, block: &ExecutedBlock, region: Region
     for (command, result) in block.block.commands.iter().zip(&block.record.results.commands) {
         match command {
             _ if *result == CommandResult::Ignored => {}
-            Command::DeliverHolds(peer, channel_batch) if *peer == region => {
+            _ if let Some((peer, channel_batch)) = command.get_holds()
+                && peer == region =>
+            {
                 traffic.received_holds.push(channel_batch.clone())
             }
-            Command::DeliverOutcomes(peer, channel_batch) if *peer == region => {
+            _ if let Some((peer, channel_batch)) = command.get_outcomes()
+                && peer == region =>
+            {
                 traffic.received_outcomes.push(channel_batch.clone())
             }
             Command::Control(Control::RecordHeads { head, dependencies }) => {

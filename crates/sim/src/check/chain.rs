@@ -149,12 +149,19 @@ impl Checker {
         self.chains[region.index()].balances.ignores_freezes = false;
         for command in &block.commands {
             match command {
-                Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+                Command::DeliverHolds(peer, _)
+                | Command::DeliverPackedHolds(peer, _)
+                | Command::DeliverOutcomes(peer, _)
+                | Command::DeliverPlannedOutcomes(peer, ..)
                     if self.chains[region.index()].closed_regions.contains(peer) => {}
                 Command::DeliverHolds(peer, holds) => {
                     self.deliver_holds(*peer, holds, &mut events)?
                 }
-                Command::DeliverOutcomes(peer, outcomes) => {
+                Command::DeliverPackedHolds(peer, packed) => {
+                    self.deliver_holds(*peer, packed.get_holds(), &mut events)?
+                }
+                Command::DeliverOutcomes(peer, outcomes)
+                | Command::DeliverPlannedOutcomes(peer, outcomes, _) => {
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
                 Command::DeliverFinalOutcomes(..) => {

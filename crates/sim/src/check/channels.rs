@@ -163,7 +163,12 @@ impl Checker {
             );
             let refusal = marked.or_else(|| balances.credit(transfer, time_ms).err());
             (hold.decision, hold.refusal) = (Some(events.get_next_position()), refusal);
-            events.push(&Event::Decision { sequence, transfer: Cow::Borrowed(transfer), refusal });
+            events.push(&Event::Decision {
+                sequence,
+                transfer: Cow::Borrowed(transfer),
+                refusal,
+                batch_proof: None,
+            });
         }
         balances.ignores_freezes = false;
         Ok(())

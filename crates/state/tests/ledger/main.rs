@@ -6,6 +6,7 @@ mod bank_report;
 mod cancellation;
 mod channel;
 mod model;
+mod packed;
 mod region;
 mod rules;
 mod snapshot;

@@ -26,12 +26,15 @@ const MAX_REQUIRED_FIELD_BYTES: usize = 16 + 6 * 10;
 
 /// The end of a [`Transfer`].
 #[derive(Deserialize)]
-struct OptionalFields(#[serde(with = "crate::reference")] Option<Box<Reference>>, Option<u64>);
+pub(crate) struct OptionalFields(
+    #[serde(with = "crate::reference")] pub Option<Box<Reference>>,
+    pub Option<u64>,
+);
 
 #[derive(Serialize)]
-struct BorrowedOptionalFields<'a>(
-    #[serde(with = "crate::reference")] &'a Option<Box<Reference>>,
-    Option<u64>,
+pub(crate) struct BorrowedOptionalFields<'a>(
+    #[serde(with = "crate::reference")] pub &'a Option<Box<Reference>>,
+    pub Option<u64>,
 );
 
 pub(crate) fn write_command(command: &Command, buffer: &mut Vec<u8>) {
@@ -85,7 +88,7 @@ pub(crate) fn read_channel_batch(input: &mut &[u8]) -> Option<HoldBatch> {
 
 #[inline]
 pub(crate) fn write_event(event: &Event<'_>, buffer: &mut Vec<u8>) {
-    let Event::Decision { sequence, transfer, refusal: None } = event else {
+    let Event::Decision { sequence, transfer, refusal: None, batch_proof: None } = event else {
         return append_encoding(event, buffer);
     };
     append_bytes::<11>(buffer, |bytes| {
@@ -97,7 +100,7 @@ pub(crate) fn write_event(event: &Event<'_>, buffer: &mut Vec<u8>) {
 }
 
 #[inline]
-fn write_transfer(transfer: &Transfer, buffer: &mut Vec<u8>) {
+pub(crate) fn write_transfer(transfer: &Transfer, buffer: &mut Vec<u8>) {
     let Transfer { id, debit_account, credit_account, amount, currency, reference, deadline_ms } =
         transfer;
     append_bytes::<MAX_REQUIRED_FIELD_BYTES>(buffer, |bytes| {
@@ -255,7 +258,7 @@ mod tests {
         for (index, transfer) in create_transfers().iter().enumerate() {
             for refusal in [None, Some(Reason::AccountClosed)] {
                 let (sequence, transfer) = (u64::MAX >> (index / 2), Cow::Borrowed(transfer));
-                let event = Event::Decision { sequence, transfer, refusal };
+                let event = Event::Decision { sequence, transfer, refusal, batch_proof: None };
                 assert_eq!(event.encode()[2..], encode_with_serde(&event));
             }
         }

@@ -1,9 +1,15 @@
 //! A deserializer without input, which builds a value of any type with chosen variants.
 
-use serde::de::value::{Error, U32Deserializer};
+use serde::de::value::{BorrowedBytesDeserializer, Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
 
 use crate::Currency;
+
+/// The columns of one hold of 5 JPY from account `0:1:2` to `1:3:4`.
+const HOLD_COLUMNS: &[u8] = b"\x01\x01\0\x01\0sixteen id bytes\
+    \0\0\0\0\0\x01\0\x02\0\0\0\x01\0\x03\0\x04\0\0\0\x88\x03\0\x05\0\0";
+/// The columns of that hold's sum.
+const PAYER_COLUMNS: &[u8] = &[1, 0, 0, 0, 1, 0, 2, 0, 1, 0, 5];
 
 /// An enum's name, and those of its variants.
 pub(super) type EnumType = (&'static str, &'static [&'static str]);
@@ -110,10 +116,15 @@ impl<'de> de::Deserializer<'de> for &mut SampleSource {
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
         self,
-        _: &'static str,
+        name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_newtype_struct(self)
+        let columns = match name {
+            "HoldColumns" => HOLD_COLUMNS,
+            "PayerColumns" => PAYER_COLUMNS,
+            _ => return visitor.visit_newtype_struct(self),
+        };
+        visitor.visit_newtype_struct(BorrowedBytesDeserializer::new(columns))
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(

@@ -131,8 +131,12 @@ fn return_must_reverse_the_credit_that_it_names() {
 fn rebuilt_return_of_a_lost_credit_counts_toward_the_rebuilt_credit() {
     let pay_back =
         |amount, height| create_request(create_return(amount, Position { height, index: 0 }), HELD);
-    let decide =
-        |refusal| Event::Decision { sequence: 0, transfer: Cow::Owned(create_original()), refusal };
+    let decide = |refusal| Event::Decision {
+        sequence: 0,
+        transfer: Cow::Owned(create_original()),
+        refusal,
+        batch_proof: None,
+    };
     let check = |events: &[_]| find_violation_with_rebuild(UNFUNDED, events, 2);
     assert_eq!(check(&[pay_back(60, 9), decide(None), pay_back(40, 4)]), None);
     let violation = check(&[pay_back(60, 9), decide(None), pay_back(41, 4)]);

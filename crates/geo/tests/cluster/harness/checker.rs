@@ -158,7 +158,7 @@ impl Checker {
             // The sequence numbers of a rewritten region do not match the submitted transfers.
             Event::Decision { transfer, .. }
                 if self.excluded_regions.contains(&transfer.debit_account.region().index()) => {}
-            Event::Decision { sequence, transfer, refusal } => {
+            Event::Decision { sequence, transfer, refusal, .. } => {
                 let corridor = (transfer.debit_account.region().index(), region);
                 let progress = self.get_progress(corridor, *sequence);
                 assert!(!std::mem::replace(&mut progress.is_decided, true), "decided twice");

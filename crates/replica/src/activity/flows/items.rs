@@ -117,7 +117,7 @@ impl ItemReader {
                 }
                 _ => {}
             },
-            Event::Decision { sequence, transfer, refusal } => {
+            Event::Decision { sequence, transfer, refusal, .. } => {
                 let second = hold_times_ms.next().unwrap_or(0) / 1000;
                 visit(Item {
                     second,

@@ -1,0 +1,191 @@
+//! The form in which the destination's log stores a large [`HoldBatch`], from protocol version 4 on.
+//!
+//! The destination's leader packs a batch after it has verified it, so the source's leaf, its mask
+//! and its outbox do not depend on this layout. See `journal/batch-drain.md`.
+//!
+//! ```text
+//! first_sequence, time_ms, mask, the count of transfers, the count of time changes
+//! time changes     each index's and each offset's difference from its predecessor
+//! ids              16 bytes each
+//! payers, payees   repeats, then the distinct accounts
+//! currencies       repeats, then the distinct numbers
+//! amounts
+//! optional fields  a flag for each transfer, then the reference and deadline of each flagged one
+//! ```
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use zledger_merkle::hash_leaf;
+
+use crate::encoding::append_encoding;
+use crate::encoding::columns::{
+    ByteString, read_accounts, read_count, read_integers, read_repeats, write_accounts,
+    write_integers, write_repeats,
+};
+use crate::encoding::deliveries::{BorrowedOptionalFields, OptionalFields, read_value};
+use crate::{
+    Amount, Currency, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Refusal, TimeChange,
+    Transfer, TransferId, TreeHead, compute_transfer_root,
+};
+
+/// A [`HoldBatch`] with its column encoding.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PackedHolds {
+    holds: HoldBatch,
+    columns: Box<[u8]>,
+    transfer_root: Option<Hash>,
+}
+
+impl PackedHolds {
+    /// Packs `holds`. Each of its decisions has a leaf of its own.
+    ///
+    /// # Panics
+    /// Unless `holds` has 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers, and at most that many time
+    /// changes.
+    pub fn new(holds: HoldBatch) -> Self {
+        let counts = (holds.transfers.len(), holds.time_changes.len());
+        assert!(
+            counts.0 > 0 && counts.0.max(counts.1) <= MAX_CHANNEL_BATCH_SIZE,
+            "`holds` has {counts:?} transfers and time changes"
+        );
+        Self { columns: write_columns(&holds).into(), holds, transfer_root: None }
+    }
+
+    /// Makes the decisions share one leaf, which hashes each transfer. Other replicas execute the
+    /// batch without verifying the resulting root.
+    pub fn with_shared_leaf(self) -> Self {
+        Self { transfer_root: Some(compute_transfer_root(&self.holds.transfers)), ..self }
+    }
+
+    /// Returns the batch.
+    pub fn get_holds(&self) -> &HoldBatch {
+        &self.holds
+    }
+
+    /// Returns whether the decisions share one leaf.
+    pub fn has_shared_leaf(&self) -> bool {
+        self.transfer_root.is_some()
+    }
+
+    /// Returns whether the root from the leader, if any, is that of the transfers.
+    pub fn has_valid_root(&self) -> bool {
+        self.transfer_root.is_none_or(|root| root == compute_transfer_root(&self.holds.transfers))
+    }
+
+    /// Returns the shared leaf's content, if the decisions share one. The first of them is event
+    /// `first_index` of its block.
+    pub fn create_decision_batch(
+        &self,
+        first_index: u32,
+        refusals: &[Refusal],
+    ) -> Option<DecisionBatch> {
+        Some(DecisionBatch {
+            first_index,
+            first_sequence: self.holds.first_sequence,
+            transfers: TreeHead {
+                size: self.holds.transfers.len() as u64,
+                root: self.transfer_root?,
+            },
+            refusals: refusals.to_vec(),
+            record_hash: hash_leaf(&self.columns),
+        })
+    }
+}
+
+/// The encoded columns. The name selects their sample in the test of released formats.
+#[derive(Deserialize)]
+struct HoldColumns<'a>(&'a [u8]);
+
+impl Serialize for PackedHolds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.transfer_root, ByteString(&self.columns)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PackedHolds {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (transfer_root, HoldColumns(columns)) = Deserialize::deserialize(deserializer)?;
+        let holds = read_columns(columns)
+            .ok_or_else(|| de::Error::custom("the columns of the holds are malformed"))?;
+        Ok(Self { holds, columns: columns.into(), transfer_root })
+    }
+}
+
+fn write_columns(holds: &HoldBatch) -> Vec<u8> {
+    let HoldBatch { first_sequence, time_ms, transfers, time_changes, mask } = holds;
+    let mut columns = Vec::with_capacity(32 * transfers.len() + 128);
+    let buffer = &mut columns;
+    append_encoding(&(first_sequence, time_ms, mask, transfers.len(), time_changes.len()), buffer);
+    write_time_changes(time_changes, buffer);
+    transfers.iter().for_each(|transfer| buffer.extend_from_slice(&transfer.id.0));
+    let payers = write_repeats(transfers.iter().map(|transfer| transfer.debit_account), buffer);
+    write_accounts(payers.iter().copied(), buffer);
+    let payees = write_repeats(transfers.iter().map(|transfer| transfer.credit_account), buffer);
+    write_accounts(payees.iter().copied(), buffer);
+    let currencies = write_repeats(transfers.iter().map(|it| u16::from(it.currency)), buffer);
+    write_integers(currencies.iter().map(|&number| number.into()), buffer);
+    write_integers(transfers.iter().map(|transfer| transfer.amount.get()), buffer);
+    let has_optional_field = |it: &Transfer| it.reference.is_some() || it.deadline_ms.is_some();
+    write_integers(transfers.iter().map(|transfer| has_optional_field(transfer).into()), buffer);
+    for transfer in transfers.iter().filter(|transfer| has_optional_field(transfer)) {
+        append_encoding(&BorrowedOptionalFields(&transfer.reference, transfer.deadline_ms), buffer);
+    }
+    columns
+}
+
+fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
+    let input = &mut columns;
+    let (first_sequence, time_ms, mask) = read_value(input)?;
+    let (count, time_change_count) = (read_count(input)?, read_count(input)?);
+    let time_changes = read_time_changes(time_change_count, input)?;
+    let ids = input.split_off(..count * size_of::<TransferId>())?.as_chunks().0;
+    let payers = read_repeats(count, input, read_accounts)?;
+    let payees = read_repeats(count, input, read_accounts)?;
+    let currencies = read_repeats(count, input, read_currencies)?;
+    let (amounts, flags) = (read_integers(count, input)?, read_integers(count, input)?);
+    let mut transfers = Vec::with_capacity(count);
+    for (index, &id) in ids.iter().enumerate() {
+        let OptionalFields(reference, deadline_ms) =
+            if flags[index] == 0 { OptionalFields(None, None) } else { read_value(input)? };
+        transfers.push(Transfer {
+            id: TransferId(id),
+            debit_account: payers[index],
+            credit_account: payees[index],
+            amount: Amount::new(amounts[index])?,
+            currency: currencies[index],
+            reference,
+            deadline_ms,
+        });
+    }
+    let holds = HoldBatch { first_sequence, time_ms, transfers, time_changes, mask };
+    (count > 0 && input.is_empty()).then_some(holds)
+}
+
+fn read_currencies(count: usize, input: &mut &[u8]) -> Option<Vec<Currency>> {
+    let numbers = read_integers(count, input)?.into_iter();
+    numbers.map(|number| u16::try_from(number).ok()?.try_into().ok()).collect()
+}
+
+/// A negative difference, which takes a time reset, wraps around and is an outlier of its column.
+fn write_time_changes(changes: &[TimeChange], buffer: &mut Vec<u8>) {
+    let predecessors = [TimeChange { index: 0, offset_ms: 0 }].iter().chain(changes);
+    let pairs = changes.iter().zip(predecessors);
+    write_integers(
+        pairs.clone().map(|(new, old)| new.index.wrapping_sub(old.index).into()),
+        buffer,
+    );
+    write_integers(
+        pairs.map(|(new, old)| new.offset_ms.wrapping_sub(old.offset_ms) as u64),
+        buffer,
+    );
+}
+
+fn read_time_changes(count: usize, input: &mut &[u8]) -> Option<Vec<TimeChange>> {
+    let differences = read_integers(count, input)?.into_iter().zip(read_integers(count, input)?);
+    let mut change = TimeChange { index: 0, offset_ms: 0 };
+    let add_difference = |(index, offset_ms): (u64, u64)| {
+        change.index = change.index.wrapping_add(index as u8);
+        change.offset_ms = change.offset_ms.wrapping_add_unsigned(offset_ms);
+        change
+    };
+    Some(differences.map(add_difference).collect())
+}
