@@ -3,7 +3,7 @@
 //! Every region has the same layout, computed from the index alone, so 54 million accounts need no
 //! table. Indexes run through the ordinary accounts (one contiguous range per currency), the hot
 //! accounts, the closed accounts and the accounts that are never opened. Banks take turns, which
-//! gives each bank consecutive account numbers.
+//! gives each bank consecutive account numbers, unless the scenario scatters them.
 
 use std::fmt;
 use std::ops::Range;
@@ -19,6 +19,9 @@ const INVALID_ACCOUNTS_PER_CURRENCY: u32 = 16;
 const AMPLE_BALANCE: u64 = 20_000_000_000;
 /// Default opening balances shrink to keep a region's issuance at half of the ledger's supply cap.
 const MAX_DEFAULT_SUPPLY: u64 = 500_000_000_000_000_000;
+/// Sparse account numbers start at the lowest one of 14 digits, and span this many bits.
+const SPARSE_NUMBER_BITS: u32 = 46;
+const MIN_SPARSE_NUMBER: u64 = 10_000_000_000_000;
 
 /// A region index and an account index in 32 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -69,6 +72,7 @@ pub struct AccountLayout {
     pub banks: Vec<Vec<u16>>,
     pub currencies: Vec<CurrencyInfo>,
     first_number: u64,
+    has_sparse_numbers: bool,
     ordinary_count: u32,
     funded_count: u32,
 }
@@ -90,6 +94,7 @@ impl AccountLayout {
             banks,
             currencies: scenario.currencies.iter().map(describe_currency).collect::<Result<_>>()?,
             first_number,
+            has_sparse_numbers: scenario.sparse_account_numbers,
             ordinary_count: scenario.account_count - hot_count.unwrap_or(0),
             funded_count: scenario.account_count,
         })
@@ -171,7 +176,13 @@ impl AccountLayout {
     }
 
     pub fn get_number(&self, account: Account) -> u64 {
-        self.first_number + u64::from(account.get_index()) / self.get_bank_count() as u64
+        let number =
+            self.first_number + u64::from(account.get_index()) / self.get_bank_count() as u64;
+        if self.has_sparse_numbers {
+            scatter_number(number, self.get_bank(account))
+        } else {
+            number
+        }
     }
 
     /// Formats `account` as `REGION:BANK:NUMBER`.
@@ -184,6 +195,16 @@ impl AccountLayout {
     fn get_currency_count(&self) -> u32 {
         self.currencies.len() as u32
     }
+}
+
+/// Maps the numbers of one bank to 14 digits, by a pseudo-random bijection of their low bits.
+fn scatter_number(mut number: u64, bank: u16) -> u64 {
+    for _ in 0..3 {
+        number = number.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(bank.into());
+        number %= 1 << SPARSE_NUMBER_BITS;
+        number ^= number >> (SPARSE_NUMBER_BITS / 2);
+    }
+    MIN_SPARSE_NUMBER + number
 }
 
 #[cfg(test)]
@@ -216,6 +237,20 @@ pub(crate) mod tests {
                 accounts.filter(|&account| layout.get_currency(account) == currency).count();
             assert_eq!(layout.count_funded_accounts(currency), count as u64);
         }
+    }
+
+    #[test]
+    fn sparse_numbers_have_14_digits_and_irregular_gaps() {
+        let (scenario, layout) = build_scenario("");
+        let scenario = Scenario { sparse_account_numbers: true, ..scenario };
+        let layout = AccountLayout::new(&scenario, layout.banks, 1).unwrap();
+        let mut numbers: Vec<_> =
+            (0..1000).map(|index| layout.get_number(Account::new(1, index))).collect();
+        numbers.sort_unstable();
+        assert!(numbers.iter().all(|number| number.to_string().len() == 14));
+        let gaps: std::collections::BTreeSet<_> =
+            numbers.windows(2).map(|it| it[1] - it[0]).collect();
+        assert!(gaps.len() == 999 && !gaps.contains(&0));
     }
 
     #[test]

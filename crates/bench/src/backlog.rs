@@ -11,27 +11,39 @@ use crate::scenario::{DestinationWeights, Load};
 use crate::session::Session;
 use crate::workload::Workload;
 
-const WORKER_COUNT: u64 = 4;
-const MAX_BATCH_SIZE: u64 = 4096;
+pub const DEFAULT_BATCH_SIZE: u64 = 4096;
+/// Smaller batches get more workers, to keep about this many transfers in flight.
+const IN_FLIGHT_TRANSFER_COUNT: u64 = 4 * DEFAULT_BATCH_SIZE;
+const MAX_WORKER_COUNT: u64 = 256;
 /// Batches shrink until each bank sends about this many, so that a small backlog keeps the mix.
 const MIN_BATCHES_PER_BANK: u64 = 4;
 
-/// Submits `transfer_count` transfers in the mix of `load`, all to regions in `destinations`,
-/// and cancels about `cancel_percent` of the holds.
+/// What one region submits.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    pub transfer_count: u64,
+    /// The approximate share of the holds that is cancelled.
+    pub cancel_percent: f64,
+    pub max_batch_size: u64,
+}
+
+/// Submits `backlog` in the mix of `load`, all to regions in `destinations`.
 pub async fn submit_backlog(
     session: &Arc<Session>,
     load: &Load,
     destinations: &[usize],
-    (transfer_count, cancel_percent): (u64, f64),
+    backlog: Backlog,
     stage: &Stage,
 ) -> Result<()> {
     let load = restrict_load(load, &session.context.scenario.regions, destinations);
-    let jobs = (0..WORKER_COUNT).map(|worker| {
-        let share = (transfer_count + worker) / WORKER_COUNT;
+    let worker_count = (IN_FLIGHT_TRANSFER_COUNT / backlog.max_batch_size).min(MAX_WORKER_COUNT);
+    let jobs = (0..worker_count).map(|worker| {
+        let share =
+            Backlog { transfer_count: (backlog.transfer_count + worker) / worker_count, ..backlog };
         let workload = session.context.create_workload(&load, session.region);
-        run_worker(session.clone(), workload, share, cancel_percent, stage.clone())
+        run_worker(session.clone(), workload, share, stage.clone())
     });
-    let result = run_jobs(WORKER_COUNT as usize, jobs).await;
+    let result = run_jobs(worker_count as usize, jobs).await;
     result
         .map(drop)
         .with_context(|| format!("{} did not accept the backlog", session.get_region_name()))
@@ -51,12 +63,11 @@ fn restrict_load(load: &Load, regions: &[String], destinations: &[usize]) -> Loa
 async fn run_worker(
     session: Arc<Session>,
     mut workload: Workload,
-    mut remaining: u64,
-    cancel_percent: f64,
+    Backlog { transfer_count: mut remaining, cancel_percent, max_batch_size }: Backlog,
     stage: Stage,
 ) -> Result<()> {
     let batch_count = session.banks.len() as u64 * MIN_BATCHES_PER_BANK;
-    let batch_size = (remaining / batch_count).clamp(1, MAX_BATCH_SIZE);
+    let batch_size = (remaining / batch_count).clamp(1, max_batch_size);
     while remaining > 0 {
         let mut batch = workload.draw_batch(batch_size as usize);
         batch.truncate(remaining as usize);

@@ -12,8 +12,8 @@ use zledger_config::ClusterFile;
 
 use crate::accounts::AccountLayout;
 use crate::history::Clock;
+use crate::history_requests::HistorySample;
 use crate::parallel::count_cores;
-use crate::proof_reads::ProofCandidates;
 use crate::saved_receipts::SavedReceipts;
 use crate::scenario::{Load, Scenario};
 use crate::workload::Workload;
@@ -42,8 +42,8 @@ pub struct Context {
     pub highest_checkpoint: AtomicU64,
     /// By region.
     pub saved_receipts: Vec<SavedReceipts>,
-    /// By region. Empty unless the scenario requests proofs.
-    pub proof_candidates: Vec<ProofCandidates>,
+    /// By region. Empty unless the scenario has history requests.
+    pub history_samples: Vec<HistorySample>,
     id_seed: u64,
     stream_count: AtomicU64,
 }
@@ -55,16 +55,16 @@ impl Context {
         let list_banks =
             |name| cluster_file.regions[name].banks[..scenario.bank_count.into()].to_vec();
         let banks = scenario.regions.iter().map(list_banks).collect();
-        let has_proof_reads =
-            scenario.list_loads()?.iter().any(|load| load.proof_reads_per_second > 0.0);
-        let sampled_regions = scenario.regions.iter().filter(|_| has_proof_reads);
+        let has_history_requests =
+            scenario.list_loads()?.iter().any(|load| load.get_history_request_rate() > 0.0);
+        let sampled_regions = scenario.regions.iter().filter(|_| has_history_requests);
         Ok(Self {
             layout: Arc::new(AccountLayout::new(&scenario, banks, nonce * 1_000_000_000 + 1)?),
             clock: Clock::start(),
             cluster_file,
             highest_checkpoint: AtomicU64::new(0),
             saved_receipts: scenario.regions.iter().map(|_| SavedReceipts::default()).collect(),
-            proof_candidates: sampled_regions.map(|_| ProofCandidates::default()).collect(),
+            history_samples: sampled_regions.map(|_| HistorySample::default()).collect(),
             id_seed: SmallRng::seed_from_u64(scenario.seed ^ nonce << 32).random(),
             stream_count: AtomicU64::new(0),
             scenario,

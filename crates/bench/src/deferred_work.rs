@@ -75,6 +75,7 @@ pub fn measure_deferred_work(
         background_work_seconds: measure(MIN_IDLE_US, &|replica_state| {
             is_current(replica_state) && !replica_state.has_background_work
         }),
+        ..DeferredWork::default()
     }
 }
 

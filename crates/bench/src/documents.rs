@@ -68,13 +68,23 @@ pub fn convert_transfer(
     transfer: &Transfer,
     reply: &api::Transfer,
 ) -> Result<Outcome> {
+    check_content(layout, transfer, reply)?;
+    build_outcome(layout, transfer, reply.status, reply.reason, &reply.position)
+}
+
+/// Fails unless `reply` has the id, the accounts and the amount of `transfer`.
+pub fn check_content(
+    layout: &AccountLayout,
+    transfer: &Transfer,
+    reply: &api::Transfer,
+) -> Result<()> {
     let sent = build_request(layout, transfer);
     ensure!(
         (reply.id, &reply.debit_account, &reply.credit_account, &reply.amount, &reply.currency)
             == (sent.id, &sent.debit_account, &sent.credit_account, &sent.amount, &sent.currency),
         "the ledger has {reply:?}, but {sent:?} was sent"
     );
-    build_outcome(layout, transfer, reply.status, reply.reason, &reply.position)
+    Ok(())
 }
 
 fn build_outcome(

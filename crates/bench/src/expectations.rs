@@ -2,7 +2,7 @@
 
 use crate::metrics::Phase;
 use crate::report::{PhaseReport, RegionReport, Report};
-use crate::scenario::{Scenario, StepExpectations};
+use crate::scenario::{RunExpectations, Scenario, StepExpectations};
 
 const GIB: f64 = (1u64 << 30) as f64;
 
@@ -54,6 +54,16 @@ fn check_region_limits(
 ) {
     for (key, limit, actual) in [
         ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
+        ("max_worst_5s_p99_ratio", expect.max_worst_5s_p99_ratio, report.worst_5s_p99_ratio),
+        (
+            "max_send_delay_p99_ms",
+            expect.max_send_delay_p99_ms,
+            report
+                .send_delay_p99_ms
+                .into_iter()
+                .chain(report.history_send_delay_p99_ms)
+                .reduce(f64::max),
+        ),
         ("max_p99_ms", expect.max_p99_ms, report.local_p99_ms),
         (
             "max_cross_region_p99_ms",
@@ -67,8 +77,14 @@ fn check_region_limits(
         check_maximum(subject, key, limit, actual, run);
     }
     let count = report.leader_changes;
-    let limit = expect.max_leader_changes.map(|limit| limit as f64);
-    check_maximum(subject, "max_leader_changes", limit, Some(count as f64), run);
+    for (key, limit, actual) in [
+        ("max_leader_changes", expect.max_leader_changes, Some(count)),
+        ("max_errors", expect.max_errors, Some(report.error_count + report.history_error_count)),
+        ("max_refusals", expect.max_refusals, report.refusal_count),
+    ] {
+        let [limit, actual] = [limit, actual].map(|count| count.map(|count| count as f64));
+        check_maximum(subject, key, limit, actual, run);
+    }
     if let Some(limit) = expect.min_leader_changes.filter(|&limit| count < limit) {
         run.failed_expectations
             .push(format!("{subject}: {count} is below min_leader_changes = {limit}"));
@@ -124,6 +140,7 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
     ] {
         check_maximum("run", key, limit, actual, report);
     }
+    check_drain_limits(expect, report);
     let goodput_mbit = report.find_busiest_link().map(|(_, _, link)| link.goodput_mbit);
     if let Some(limit) = expect.min_drain_goodput_mbit.filter(|&limit| goodput_mbit < Some(limit)) {
         let goodput = goodput_mbit.map_or("no drain".into(), |mbit| format!("{mbit:.2}"));
@@ -141,6 +158,50 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
             report
                 .failed_expectations
                 .push(format!("run: unexpected alarm {:?} about {}", alarm.kind, alarm.region));
+        }
+    }
+}
+
+fn check_drain_limits(expect: &RunExpectations, report: &mut Report) {
+    let mut drains: Vec<_> = report.drains.iter().cloned().map(Some).collect();
+    // Without any drain, each limit is listed as unchecked.
+    drains.resize(drains.len().max(1), None);
+    for (number, drain) in (1..).zip(drains) {
+        let (subject, seconds) = (format!("drain {number}"), drain.as_ref().map(|it| it.seconds));
+        let work = drain.map(|drain| drain.deferred_work).unwrap_or_default();
+        for (key, limit, actual) in [
+            ("max_drain_seconds", expect.max_drain_seconds, seconds),
+            (
+                "max_checkpoint_delay_seconds",
+                expect.max_checkpoint_delay_seconds,
+                work.checkpoint_seconds,
+            ),
+            (
+                "max_credit_reads_delay_seconds",
+                expect.max_credit_reads_delay_seconds,
+                work.credit_reads_seconds,
+            ),
+            ("max_feeds_delay_seconds", expect.max_feeds_delay_seconds, work.feeds_seconds),
+            (
+                "max_remote_reads_delay_seconds",
+                expect.max_remote_reads_delay_seconds,
+                work.remote_reads_current_seconds,
+            ),
+            (
+                "max_background_work_seconds",
+                expect.max_background_work_seconds,
+                work.background_work_seconds,
+            ),
+        ] {
+            let observed_seconds = work.observed_seconds;
+            match limit {
+                Some(limit) if actual.is_none() && observed_seconds > limit => {
+                    report.failed_expectations.push(format!(
+                        "{subject}: not finished after {observed_seconds:.2} s, which exceeds {key} = {limit}"
+                    ));
+                }
+                _ => check_maximum(&subject, key, limit, actual, report),
+            }
         }
     }
 }
@@ -167,10 +228,11 @@ fn check_maximum(
 mod tests {
     use super::*;
     use crate::accounts::tests::build_scenario;
+    use crate::report::{DeferredWork, DrainReport};
 
     fn list_failures(expect: &str) -> Vec<String> {
         let (scenario, _) = build_scenario(&format!(
-            "[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}; \
+            "[[step]]; action = \"run\"; seconds = 2; label = \"step 1\"; expect = {{ {expect} }}; \
              [[step]]; action = \"run\"; seconds = 2; label = \"baseline\""
         ));
         let phase = Phase { oscillating_links: [(0, 1), (1, 0)].into(), ..Phase::default() };
@@ -183,6 +245,12 @@ mod tests {
             proof_p99_ms: Some(15.0),
             proof_count: 1,
             leader_changes: 16,
+            worst_5s_p99_ratio: Some(17.0),
+            send_delay_p99_ms: Some(1.0),
+            history_send_delay_p99_ms: Some(18.0),
+            error_count: 9,
+            history_error_count: 10,
+            refusal_count: Some(20),
             acknowledged_count,
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
             ..RegionReport::default()
@@ -222,6 +290,10 @@ mod tests {
             "max_held_age_seconds",
             "max_proof_p99_ms",
             "max_leader_changes",
+            "max_worst_5s_p99_ratio",
+            "max_send_delay_p99_ms",
+            "max_errors",
+            "max_refusals",
         ];
         for (metric, key) in (11..).zip(keys) {
             assert!(list_failures(&format!("{key} = {metric}")).is_empty(), "{key}");
@@ -254,6 +326,47 @@ mod tests {
                 assert_eq!(unmeasured.unchecked_expectations, [format!("run: {key} = {limit}")]);
             }
         }
+    }
+
+    #[test]
+    fn each_drain_limit_applies_to_every_drain_and_fails_on_work_that_outlasts_it() {
+        let keys = [
+            "max_drain_seconds",
+            "max_checkpoint_delay_seconds",
+            "max_credit_reads_delay_seconds",
+            "max_feeds_delay_seconds",
+            "max_remote_reads_delay_seconds",
+            "max_background_work_seconds",
+        ];
+        let count_findings = |key: &str, limit: u32, works: &[DeferredWork]| {
+            let (scenario, _) = build_scenario(&format!("[expect]; {key} = {limit}"));
+            let build_drain = |work: &DeferredWork| DrainReport {
+                seconds: 1.0,
+                deferred_work: work.clone(),
+                ..DrainReport::default()
+            };
+            let drains = works.iter().map(build_drain).collect();
+            let mut report = Report { drains, ..Report::default() };
+            check_run_expectations(&scenario, &mut report);
+            (report.failed_expectations.len(), report.unchecked_expectations.len())
+        };
+        let work = DeferredWork {
+            observed_seconds: 9.0,
+            checkpoint_seconds: Some(2.0),
+            credit_reads_seconds: Some(3.0),
+            feeds_seconds: Some(4.0),
+            remote_reads_current_seconds: Some(5.0),
+            background_work_seconds: Some(6.0),
+        };
+        let works = [work.clone(), work];
+        for (metric, key) in (1..).zip(keys) {
+            assert_eq!(count_findings(key, metric, &works), (0, 0), "{key}");
+            assert_eq!(count_findings(key, metric - 1, &works), (2, 0), "{key}");
+            assert_eq!(count_findings(key, metric, &[]), (0, 1), "{key}");
+        }
+        let unfinished = [DeferredWork { observed_seconds: 9.0, ..DeferredWork::default() }];
+        assert_eq!(count_findings(keys[4], 8, &unfinished), (1, 0));
+        assert_eq!(count_findings(keys[4], 10, &unfinished), (0, 1));
     }
 
     #[test]

@@ -195,7 +195,7 @@ impl<T> ChunkedList<T> {
         self.chunks.append(&mut other.chunks);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.chunks.iter().flatten()
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use tokio::sync::{oneshot, watch};
 
-use self::shard::start_shard;
+use self::shard::{ShardRole, start_shard};
 use crate::context::Context;
 use crate::parallel::count_cores;
 use crate::scenario::{Load, Rate};
@@ -23,6 +23,8 @@ use crate::session::Recording;
 /// The request rate at which a shard's thread is about a fifth busy. A busier one adds its own
 /// queueing delay to the tail.
 const REQUESTS_PER_SECOND_PER_SHARD: f64 = 1500.0;
+/// Their latency is no promise, so their threads may be busier.
+const HISTORY_REQUESTS_PER_SECOND_PER_SHARD: f64 = 2500.0;
 /// The cost of one batch item, relative to that of a request.
 const ITEM_COST: f64 = 0.03;
 const MAX_SHARDS_PER_REGION: usize = 8;
@@ -39,15 +41,24 @@ impl LoadGenerator {
     pub fn start(context: &Arc<Context>) -> Result<Self> {
         let region_count = context.layout.get_region_count();
         let max_count = (count_cores() / (3 * region_count)).clamp(1, MAX_SHARDS_PER_REGION);
-        let needed_count = context.scenario.list_loads()?.iter().map(count_needed_shards).max();
-        let shard_count = needed_count.unwrap_or(1).clamp(1, max_count);
+        let loads = context.scenario.list_loads()?;
+        let live_count = loads.iter().map(count_needed_shards).max().unwrap_or(1);
+        let history_rate = loads.iter().map(Load::get_history_request_rate).fold(0.0, f64::max);
+        let history_count = (history_rate / HISTORY_REQUESTS_PER_SECOND_PER_SHARD).ceil() as usize;
+        let shard_counts = [
+            (ShardRole::Live, live_count.clamp(1, max_count)),
+            (ShardRole::History, history_count.min(MAX_SHARDS_PER_REGION)),
+        ];
         let mut generator = Self { loads: Vec::new(), shards: Vec::new() };
         for region in 0..region_count {
             let (sender, receiver) = watch::channel(context.scenario.load.clone());
             generator.loads.push(sender);
-            for index in 0..shard_count {
-                let recording = start_shard(context, region, index, shard_count, receiver.clone())?;
-                generator.shards.push((region, recording));
+            for (role, count) in shard_counts {
+                for index in 0..count {
+                    let recording =
+                        start_shard(context, region, role, index, count, receiver.clone())?;
+                    generator.shards.push((region, recording));
+                }
             }
         }
         Ok(generator)
@@ -95,10 +106,8 @@ fn count_needed_shards(load: &Load) -> usize {
     let Rate::OpenLoop(rate) = load.transfers_per_second else {
         return MAX_SHARDS_PER_REGION;
     };
-    let read_rate = load.local_reads_per_second
-        + load.remote_reads_per_second
-        + load.status_reads_per_second
-        + load.proof_reads_per_second;
+    let read_rate =
+        load.local_reads_per_second + load.remote_reads_per_second + load.status_reads_per_second;
     let cost = rate / load.batch_size as f64 + rate * ITEM_COST + read_rate;
     (cost / REQUESTS_PER_SECOND_PER_SHARD).ceil() as usize
 }

@@ -141,6 +141,7 @@ impl RegionMeter<'_> {
         self.measure_local_latency(&phase.get_interval(), baseline_p99_ms, &mut report);
         self.measure_samples(phase, &mut report);
         self.measure_proofs(&phase.get_interval(), &mut report);
+        self.measure_history_requests(&phase.get_interval(), &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
         self.measure_leader_changes(phase, &mut report);
@@ -233,6 +234,19 @@ impl RegionMeter<'_> {
         report.proof_p99_ms = latencies.get_quantile_ms(0.99);
     }
 
+    fn measure_history_requests(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {
+        let (mut latencies, mut send_delays) = (Latencies::new(), Latencies::new());
+        let requests = self.recording.history_requests.iter();
+        for request in requests.filter(|request| interval.contains(&request.scheduled_at)) {
+            latencies.record(request.latency_us);
+            send_delays.record(request.send_delay_us);
+            report.history_request_count += 1;
+            report.history_error_count += u64::from(request.is_error);
+        }
+        report.history_p99_ms = latencies.get_quantile_ms(0.99);
+        report.history_send_delay_p99_ms = send_delays.get_quantile_ms(0.99);
+    }
+
     fn measure_throughput(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {
         let mut completed_count = 0;
         for record in self.recording.history.iter_transfers() {
@@ -286,6 +300,7 @@ impl RegionMeter<'_> {
             report.usage_transfer_count +=
                 last.resolved_count.min(first.sent_count).saturating_sub(first.resolved_count);
         }
+        report.refusal_count = phase.usage.count_refusals(self.region);
         [report.leader, report.follower] = [true, false].map(|is_leader| {
             phase.usage.measure_role(self.region, is_leader, report.usage_transfer_count)
         });

@@ -147,13 +147,20 @@ pub struct RoleCost {
     pub threads: BTreeMap<String, ThreadUsage>,
 }
 
-/// Times from the end of a drain, under the scenario's load, to about 300 ms. Each is `None` if
-/// the observation ended first.
+/// Times from the end of a drain, under the scenario's load.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct DeferredWork {
     /// Until the next `cut` or `backlog`, or else the end of the last step.
     pub observed_seconds: f64,
-    /// Until every replica read remote accounts at a checkpoint that covers the drain.
+    /// Until a checkpoint covered the drain.
+    pub checkpoint_seconds: Option<f64>,
+    /// Until the receiving banks had read a sample of the credits by id. This and `feeds_seconds`
+    /// are measured only if the scenario limits one of them.
+    pub credit_reads_seconds: Option<f64>,
+    /// Until one bank of each destination had read its feed to the end.
+    pub feeds_seconds: Option<f64>,
+    /// Until every replica read remote accounts at a checkpoint that covers the drain, to about
+    /// 300 ms. This and the next are `None` if the observation ended first.
     pub remote_reads_current_seconds: Option<f64>,
     /// Until every replica had also begun a second without background work.
     pub background_work_seconds: Option<f64>,
@@ -274,6 +281,17 @@ pub struct RegionReport {
     pub proof_count: u64,
     /// Those of them that failed, or whose proof lacked the step of an unreachable region.
     pub proof_error_count: u64,
+    /// The status reads, resends and proof requests for transfers of the whole run.
+    pub history_request_count: u64,
+    /// Those of them that got no answer.
+    pub history_error_count: u64,
+    /// Their 99th percentile latency.
+    pub history_p99_ms: Option<f64>,
+    /// The 99th percentile of their send delay.
+    pub history_send_delay_p99_ms: Option<f64>,
+    /// The replies with status 429 or 503, including those whose retry succeeded. It omits feeds,
+    /// and replicas that restarted.
+    pub refusal_count: Option<u64>,
     /// The longest interval without an acknowledgement.
     pub max_commit_gap_ms: f64,
     /// Transfers that timed out or were refused.

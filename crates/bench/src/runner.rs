@@ -5,6 +5,7 @@ mod analysis;
 mod audit;
 mod backlog_state;
 mod counters;
+mod credits;
 mod detours;
 mod drain;
 mod drain_report;
@@ -29,6 +30,7 @@ use zledger_testbed::Controller;
 use self::analysis::RunRecord;
 use self::audit::Auditor;
 use self::counters::CounterReadings;
+use self::credits::CreditTask;
 use self::detours::DetourChanges;
 use self::drain::Drains;
 use self::hook::Hook;
@@ -133,6 +135,7 @@ struct Runner {
     replicas: Replicas,
     drains: Drains,
     counters: CounterReadings,
+    credit_task: CreditTask,
     audit: Auditor,
     limits: RaisedLimits,
     index_eviction: Option<IndexEviction>,
@@ -164,6 +167,7 @@ impl Runner {
             replicas: Replicas::default(),
             drains: Drains::default(),
             counters: CounterReadings::default(),
+            credit_task: CreditTask::new(),
             audit: Auditor::new(context)?,
             limits: RaisedLimits::default(),
             index_eviction: None,
@@ -185,6 +189,7 @@ impl Runner {
         if let Err(error) = self.perform_steps().await {
             self.record.errors.push(format!("{error:#}"));
         }
+        self.finish_credit_reads().await?;
         self.index_eviction.take().map_or(Ok(()), IndexEviction::finish)?;
         self.measure_resources().await?;
         if self.audit.rewritten_regions.is_empty() {

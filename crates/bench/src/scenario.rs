@@ -44,6 +44,9 @@ pub struct Scenario {
     pub bank_count: u16,
     /// Funded accounts per region.
     pub account_count: u32,
+    /// Whether account numbers are scattered over 14 digits, instead of consecutive.
+    #[serde(default)]
+    pub sparse_account_numbers: bool,
     /// ISO 4217 codes that the accounts are spread over.
     pub currencies: Vec<String>,
     /// Limits on the whole run.
@@ -75,6 +78,25 @@ pub struct RunExpectations {
     pub max_checkpoint_covering_backlog_seconds: Option<f64>,
     /// Lower limit on the drain's goodput in the direction with the largest backlog.
     pub min_drain_goodput_mbit: Option<f64>,
+    /// Limit on the time from the heal to the end of each drain.
+    pub max_drain_seconds: Option<f64>,
+    /// Limit on the time from each drain's end until a checkpoint covers it.
+    pub max_checkpoint_delay_seconds: Option<f64>,
+    /// The same until a sample of its credits has been read by id.
+    pub max_credit_reads_delay_seconds: Option<f64>,
+    /// The same until a bank of each destination has read its credits in its feed.
+    pub max_feeds_delay_seconds: Option<f64>,
+    /// The same until remote reads cover it.
+    pub max_remote_reads_delay_seconds: Option<f64>,
+    /// The same until no replica has background work.
+    pub max_background_work_seconds: Option<f64>,
+}
+
+impl RunExpectations {
+    /// The reads are a load of their own, so only a limit on them starts them.
+    pub(crate) fn needs_credit_reads(&self) -> bool {
+        self.max_credit_reads_delay_seconds.or(self.max_feeds_delay_seconds).is_some()
+    }
 }
 
 /// Conditions of the link between two regions, applied in each direction.

@@ -21,7 +21,7 @@ use crate::history::{
     AccountRead, CANCELLED, ChunkedList, Observation, Outcome, RegionHistory, RemoteRead,
     Timestamp, Transfer, TransferRecord,
 };
-use crate::proof_reads::ProofRead;
+use crate::history_requests::{HistoryRequest, ProofRead};
 use crate::report::RequestErrors;
 
 /// The time from a request's scheduled arrival until some later event.
@@ -41,6 +41,7 @@ pub struct Recording {
     /// Until the generator began to send the request.
     pub send_delays: ChunkedList<TimedSample>,
     pub proof_reads: ChunkedList<ProofRead>,
+    pub history_requests: ChunkedList<HistoryRequest>,
     /// Replies that are wrong by themselves.
     pub violations: Violations,
     /// Requests without an answer, by kind of request.
@@ -54,6 +55,7 @@ impl Recording {
         self.finality_samples.append(other.finality_samples);
         self.send_delays.append(other.send_delays);
         self.proof_reads.append(other.proof_reads);
+        self.history_requests.append(other.history_requests);
         self.violations.merge(other.violations);
         for (kind, errors) in other.errors {
             self.errors.entry(kind).or_default().merge(errors);
@@ -105,7 +107,7 @@ impl Session {
         scheduled_at: Timestamp,
     ) -> Result<Vec<Outcome>> {
         let (completed_at, result) = self.send_transfers(transfers).await;
-        if let Some(candidates) = self.context.proof_candidates.get(self.region) {
+        if let Some(candidates) = self.context.history_samples.get(self.region) {
             candidates.offer_transfers(transfers, result.as_deref().unwrap_or_default());
         }
         let history = &mut self.recording.lock().history;

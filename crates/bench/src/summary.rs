@@ -12,6 +12,7 @@ pub fn format_summary(report: &Report) -> String {
     let sections = [
         format_phases(report),
         format_proofs(report),
+        format_history_requests(report),
         format_usage(report),
         drains::format_costs(report),
         drains::format_drains(report),
@@ -118,6 +119,29 @@ fn format_proofs(report: &Report) -> String {
     format!("Proofs (latency in ms)\n{}", format_table(header, 2, rows))
 }
 
+fn format_history_requests(report: &Report) -> String {
+    let rows = list_phases(report).into_iter().flat_map(|(label, phase)| {
+        let regions = phase.regions.iter().filter(|(_, region)| region.history_request_count > 0);
+        regions.map(|(name, region)| {
+            [
+                label.clone(),
+                name.clone(),
+                HumanCount(region.history_request_count).to_string(),
+                format_metric(region.history_p99_ms, 2),
+                format_metric(region.history_send_delay_p99_ms, 2),
+                region.history_error_count.to_string(),
+                format_metric(region.refusal_count.map(|count| count as f64), 0),
+            ]
+        })
+    });
+    let mut rows = rows.peekable();
+    if rows.peek().is_none() {
+        return String::new();
+    }
+    let header = ["phase", "region", "count", "p99", "send delay p99", "errors", "all refusals"];
+    format!("Reads, resends and proofs of old transfers (ms)\n{}", format_table(header, 2, rows))
+}
+
 fn format_usage(report: &Report) -> String {
     let mut rows = Vec::new();
     for (label, phase) in list_phases(report) {
@@ -186,10 +210,14 @@ fn describe_deferred_work(work: &DeferredWork) -> String {
         Some(seconds) => format!("after {seconds:.1} s"),
         None => format!("not within the remaining {:.1} s of the steps", work.observed_seconds),
     };
+    let credits = work.credit_reads_seconds.zip(work.feeds_seconds).map(|(by_id, feeds)| {
+        format!("; credits read by id after {by_id:.1} s, and in feeds after {feeds:.1} s")
+    });
     format!(
-        "After the drain: remote reads current {}; background work finished {}",
+        "After the drain: remote reads current {}; background work finished {}{}",
         describe(work.remote_reads_current_seconds),
-        describe(work.background_work_seconds)
+        describe(work.background_work_seconds),
+        credits.unwrap_or_default()
     )
 }
 

@@ -28,6 +28,7 @@ struct Scrape {
     time: Timestamp,
     /// By name, without the prefix `zledger_`. Of several series with one name, the last.
     values: BTreeMap<String, f64>,
+    refusal_count: f64,
 }
 
 impl Scrape {
@@ -36,7 +37,14 @@ impl Scrape {
             let (name, rest) = line.strip_prefix("zledger_")?.split_once('{')?;
             Some((name.to_owned(), rest.rsplit_once(' ')?.1.parse().ok()?))
         };
-        Self { time, values: text.lines().filter_map(parse_line).collect() }
+        // A feed's 503 asks for a retry while the replica indexes, and its delay has its own limit.
+        let refusals = text.lines().filter(|line| {
+            line.starts_with("zledger_http_requests_total{")
+                && (line.contains("status=\"429\"") || line.contains("status=\"503\""))
+                && !line.contains("route=\"/v1/events\"")
+        });
+        let refusal_count = refusals.filter_map(parse_line).map(|(_, count)| count).sum();
+        Self { time, values: text.lines().filter_map(parse_line).collect(), refusal_count }
     }
 
     fn get_value(&self, name: &str) -> Option<f64> {
@@ -132,6 +140,13 @@ impl UsageInterval {
         percentages.reduce(f64::max)
     }
 
+    /// Returns the replies with status 429 or 503 of the replicas of `region`.
+    pub fn count_refusals(&self, region: usize) -> Option<u64> {
+        let pairs = self.list_pairs(Some(region)).into_iter();
+        let counts = pairs.map(|(first, last)| (last.refusal_count - first.refusal_count) as u64);
+        counts.reduce(u64::saturating_add)
+    }
+
     /// Returns the mean usage of the replicas of `region` that had the role for the whole phase.
     pub fn measure_role(
         &self,
@@ -209,7 +224,11 @@ mod tests {
                 ("host_cpu_steal_seconds_total", counter),
             ];
             let lines = values.map(|(name, value)| format!("zledger_{name}{{a=\"b\"}} {value}\n"));
-            let scrape = Scrape::parse_text(seconds * 1_000_000, &lines.concat());
+            let requests = [("a", 200), ("a", 429), ("{id}", 503), ("events", 503)].map(|(route, status)| {
+                format!("zledger_http_requests_total{{route=\"/v1/{route}\",status=\"{status}\"}} {counter}\n")
+            });
+            let scrape =
+                Scrape::parse_text(seconds * 1_000_000, &(lines.concat() + &requests.concat()));
             reading.scrapes.lock().insert((0, replica), scrape);
         }
         reading
@@ -230,6 +249,7 @@ mod tests {
         assert_eq!((followers.replica_count, followers.cpu_seconds), (2, 6.0));
         assert_eq!(followers.cpu_us_per_transfer, None);
         assert!(interval.measure_role(1, true, 1000).is_none());
+        assert_eq!((interval.count_refusals(0), interval.count_refusals(1)), (Some(28), None));
         assert_eq!(interval.measure_steal_percent(), Some(6.0));
     }
 }

@@ -26,6 +26,8 @@ pub enum ViolationKind {
     StrandedHold,
     /// A final status or reason does not fit the transfer's accounts.
     WrongOutcome,
+    /// A receiving bank's read by id, or its feed, disagrees with a drained transfer's ending.
+    MissingCredit,
     /// A final balance is not the sum of the account's transfers.
     WrongBalance,
     /// A debit was accepted without funds, or a reply shows a negative balance.
@@ -59,7 +61,9 @@ impl ViolationKind {
             | Self::InvalidReply
             | Self::DuplicatePosition
             | Self::RealTimeOrder => "P1",
-            Self::StrandedHold | Self::WrongOutcome | Self::WrongBalance => "P2",
+            Self::StrandedHold | Self::WrongOutcome | Self::MissingCredit | Self::WrongBalance => {
+                "P2"
+            }
             Self::NegativeBalance | Self::UnjustifiedRejection | Self::Conservation => "P3",
             Self::NonLinearizableRead | Self::CheckpointRegression | Self::WrongRemoteRead => "P4",
             Self::InconsistentCheckpoint

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 
-use super::shard::Shard;
+use super::shard::{Shard, ShardRole};
 use super::timer::PreciseTimer;
 use crate::history::Timestamp;
+use crate::history_requests::HistoryRequestKind;
 use crate::scenario::{Load, Rate};
 use crate::workload::Workload;
 
@@ -27,7 +28,7 @@ enum RequestKind {
     LocalRead,
     RemoteRead,
     StatusRead,
-    ProofRead,
+    History(HistoryRequestKind),
 }
 
 /// A Poisson process of one kind of request.
@@ -74,7 +75,8 @@ impl Pacer {
     }
 
     fn start_closed_loops(&self) {
-        if self.load.transfers_per_second != Rate::ClosedLoop {
+        if self.load.transfers_per_second != Rate::ClosedLoop || self.shard.role != ShardRole::Live
+        {
             return;
         }
         let request_count = (CLOSED_LOOP_TRANSFERS / self.load.batch_size)
@@ -109,13 +111,22 @@ impl Pacer {
             Rate::OpenLoop(rate) => rate / load.batch_size as f64,
             Rate::ClosedLoop => 0.0,
         };
-        let rates = [
-            (RequestKind::Transfer, transfer_rate),
-            (RequestKind::LocalRead, load.local_reads_per_second),
-            (RequestKind::RemoteRead, load.remote_reads_per_second),
-            (RequestKind::StatusRead, load.status_reads_per_second),
-            (RequestKind::ProofRead, load.proof_reads_per_second),
-        ];
+        let rates = match self.shard.role {
+            ShardRole::Live => vec![
+                (RequestKind::Transfer, transfer_rate),
+                (RequestKind::LocalRead, load.local_reads_per_second),
+                (RequestKind::RemoteRead, load.remote_reads_per_second),
+                (RequestKind::StatusRead, load.status_reads_per_second),
+            ],
+            ShardRole::History => vec![
+                (
+                    RequestKind::History(HistoryRequestKind::StatusRead),
+                    load.history_reads_per_second,
+                ),
+                (RequestKind::History(HistoryRequestKind::Resend), load.history_resends_per_second),
+                (RequestKind::History(HistoryRequestKind::Proof), load.proof_reads_per_second),
+            ],
+        };
         let start_process = |(kind, region_rate): (RequestKind, f64)| {
             let rate = region_rate / self.shard_count as f64;
             Arrivals { kind, rate, next_time: now as f64 + self.workload.draw_interval(rate) * 1e6 }
@@ -153,12 +164,11 @@ impl Pacer {
                     tokio::spawn(async move { shard.session.read_status(transfer).await });
                 }
             }
-            RequestKind::ProofRead => {
-                let session = shard.session.clone();
-                let candidates = &session.context.proof_candidates[session.region];
-                if let Some((transfer, outcome)) = candidates.draw_transfer(workload) {
+            RequestKind::History(kind) => {
+                let samples = &shard.session.context.history_samples;
+                if let Some(drawn) = samples[shard.session.region].draw_transfer(workload) {
                     tokio::spawn(async move {
-                        shard.session.measure_proof(transfer, outcome, scheduled_at).await;
+                        shard.session.send_history_request(kind, drawn, scheduled_at).await;
                     });
                 }
             }

@@ -21,33 +21,48 @@ use crate::workload::Workload;
 const RECENT_TRANSFER_COUNT: usize = 16_384;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The requests that a shard sends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ShardRole {
+    /// New transfers, and reads of the present.
+    Live,
+    /// Requests for transfers of the whole run. Their replies are large and may come late in
+    /// bursts, which would delay the measured transfers on a shared thread.
+    History,
+}
+
 /// The state that a shard's requests share. Every request in flight holds a reference.
 pub struct Shard {
     pub session: Arc<Session>,
+    pub role: ShardRole,
     /// Closed when the load stops.
     pub loads: watch::Receiver<Load>,
     recent_transfers: Mutex<VecDeque<Transfer>>,
-    /// Only a region's first shard has one.
+    /// Only a region's first live shard has one.
     finality_probe: Option<FinalityProbe>,
 }
 
-/// Starts shard `index` of `shard_count`. Its record is delivered after `loads` closes.
+/// Starts shard `index` of the `shard_count` with `role`. Its record is delivered after `loads` closes.
 pub fn start_shard(
     context: &Arc<Context>,
     region: usize,
+    role: ShardRole,
     index: usize,
     shard_count: usize,
     loads: watch::Receiver<Load>,
 ) -> Result<oneshot::Receiver<Result<Recording>>> {
     let shard = Arc::new(Shard {
         session: Session::new(context, region, Traffic::Live)?,
+        role,
         loads,
         recent_transfers: Mutex::new(VecDeque::with_capacity(RECENT_TRANSFER_COUNT)),
-        finality_probe: (index == 0).then(|| FinalityProbe::new(context.layout.get_region_count())),
+        finality_probe: (role == ShardRole::Live && index == 0)
+            .then(|| FinalityProbe::new(context.layout.get_region_count())),
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let pacer = Pacer::new(shard.clone(), shard_count);
-    let name = format!("load-{}-{index}", context.get_region_name(region));
+    let prefix = if role == ShardRole::Live { "load" } else { "history" };
+    let name = format!("{prefix}-{}-{index}", context.get_region_name(region));
     let (sender, receiver) = oneshot::channel();
     thread::Builder::new().name(name).spawn(move || {
         // A closed receiver means that the run was cancelled.

@@ -5,8 +5,9 @@ use zledger_types::Genesis;
 
 use super::drain::CompleteDrain;
 use crate::accounts::AccountLayout;
-use crate::check::{Violations, check_history};
+use crate::check::check_history;
 use crate::context::Context;
+use crate::credit_reads::Feed;
 use crate::evidence::Evidence;
 use crate::expectations::{check_run_expectations, check_step_expectations};
 use crate::history::{History, RegionHistory, Totals};
@@ -27,6 +28,8 @@ pub struct RunRecord {
     pub phases: Vec<Phase>,
     pub samples: Vec<Sample>,
     pub drains: Vec<CompleteDrain>,
+    /// By region.
+    pub feeds: Vec<Feed>,
     pub total_wan_bytes: Option<u64>,
     /// The counters before set-up; absent for a new ledger.
     pub initial_sample: Option<Sample>,
@@ -47,6 +50,7 @@ impl RunRecord {
             phases: Vec::new(),
             samples: Vec::new(),
             drains: Vec::new(),
+            feeds: layout.region_names.iter().map(|_| Feed::default()).collect(),
             total_wan_bytes: None,
             initial_sample: None,
             initial_totals: vec![Totals::default(); layout.currencies.len()],
@@ -63,7 +67,8 @@ impl RunRecord {
         check_run_expectations(&context.scenario, &mut self.report);
         check_validity(&mut self.report);
 
-        let (mut report, mut violations) = (self.report, Violations::default());
+        let mut violations = self.check_feeds(&context.layout);
+        let mut report = self.report;
         let mut history = History { regions: Vec::new(), initial_totals: self.initial_totals };
         let mut evidence = Vec::new();
         for recording in self.recordings {

@@ -19,6 +19,7 @@ use super::Runner;
 use super::counters::DrainCounters;
 use super::links::{Direction, list_directions};
 use crate::context::Context;
+use crate::credit_reads::CreditReads;
 use crate::documents::convert_checkpoint;
 use crate::history::{Timestamp, to_seconds};
 use crate::monitor::Sample;
@@ -43,6 +44,7 @@ pub struct CompleteDrain {
     /// The number of that checkpoint.
     pub checkpoint: Option<u64>,
     pub counters: DrainCounters,
+    pub credit_reads: Option<CreditReads>,
 }
 
 impl CompleteDrain {
@@ -185,8 +187,9 @@ impl Runner {
             covered_at: None,
             checkpoint: None,
             counters: DrainCounters::default(),
+            credit_reads: None,
         });
-        Ok(())
+        self.start_credit_reads().await
     }
 }
 

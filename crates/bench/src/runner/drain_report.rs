@@ -6,7 +6,9 @@ use zledger_types::{Amount, Genesis, HoldBatch};
 use super::analysis::RunRecord;
 use super::drain::CompleteDrain;
 use crate::accounts::AccountLayout;
+use crate::check::Violations;
 use crate::context::Context;
+use crate::credit_reads::check_feed;
 use crate::deferred_work::measure_deferred_work;
 use crate::drain_cost::measure_costs;
 use crate::history::{CANCELLED, RegionHistory, Status, Timestamp, Transfer, to_seconds};
@@ -55,6 +57,11 @@ impl RunRecord {
             deferred_work: measure_deferred_work(&self.samples, interval, drain.checkpoint),
             ..DrainReport::default()
         };
+        let (work, reads) = (&mut report.deferred_work, drain.credit_reads.as_ref());
+        let measure_delay = |time: Timestamp| to_seconds(time.saturating_sub(drain.ended_at));
+        work.checkpoint_seconds = drain.covered_at.map(measure_delay);
+        work.credit_reads_seconds = reads.map(|reads| measure_delay(reads.read_by_id_at));
+        work.feeds_seconds = reads.map(|reads| measure_delay(reads.feeds_read_at));
         report_costs(drain, context.layout.get_region_count(), &mut report);
         // Without the final outcomes, the transfers of the backlog are unknown.
         if self.is_complete {
@@ -106,8 +113,21 @@ impl RunRecord {
         report.cancelled_count = Some(cancelled_count);
     }
 
+    /// Compares each drain's backlog with what the feeds had directly after that drain.
+    pub(super) fn check_feeds(&self, layout: &AccountLayout) -> Violations {
+        let mut violations = Violations::default();
+        for drain in self.drains.iter().filter(|_| self.is_complete) {
+            let Some(reads) = &drain.credit_reads else { continue };
+            for &direction @ (_, destination) in drain.backlog.keys() {
+                let credits = &self.feeds[destination].credits[..reads.credit_counts[destination]];
+                check_feed(layout, credits, self.list_backlog(drain, direction), &mut violations);
+            }
+        }
+        violations
+    }
+
     /// Returns one direction's transfers of `drain`, with their final statuses.
-    pub(super) fn list_backlog(
+    fn list_backlog(
         &self,
         drain: &CompleteDrain,
         direction @ (source, destination): (usize, usize),

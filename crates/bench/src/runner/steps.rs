@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 
 use super::Runner;
 use super::replicas::Fault;
-use crate::backlog::submit_backlog;
+use crate::backlog::{Backlog, DEFAULT_BATCH_SIZE, submit_backlog};
 use crate::history::to_seconds;
 use crate::metrics::Phase;
 use crate::progress::Stage;
@@ -28,6 +28,9 @@ impl Runner {
             let stage = self.progress.start_stage(&describe_step(step, index, steps.len()));
             if matches!(step.action, Action::Heal(_)) {
                 let needs_eviction = std::mem::take(&mut has_new_backlog);
+                if needs_eviction {
+                    self.skip_feeds_to_present().await?;
+                }
                 let count = if needs_eviction { self.evict_backlog(&stage).await? } else { 0 };
                 // A small backlog can be acknowledged between two polls.
                 let sample = self.monitor.fetch_sample(&self.auditor).await;
@@ -100,9 +103,13 @@ impl Runner {
                 self.start_oscillation(oscillation);
                 Ok(())
             }
-            Action::Backlog { transfers, regions, cancel_percent } => {
-                let cancel_percent = cancel_percent.unwrap_or(0.0);
-                self.submit_backlogs(*transfers, cancel_percent, regions.as_deref(), stage).await
+            Action::Backlog { transfers, regions, cancel_percent, batch_size } => {
+                let backlog = Backlog {
+                    transfer_count: *transfers,
+                    cancel_percent: cancel_percent.unwrap_or(0.0),
+                    max_batch_size: batch_size.unwrap_or(DEFAULT_BATCH_SIZE),
+                };
+                self.submit_backlogs(backlog, regions.as_deref(), stage).await
             }
             Action::Drain { until_percent, between, timeout_seconds } => {
                 self.wait_for_drain(
@@ -172,8 +179,7 @@ impl Runner {
     /// Without any cut link, a backlog goes to all other regions.
     async fn submit_backlogs(
         &self,
-        transfer_count: u64,
-        cancel_percent: f64,
+        backlog: Backlog,
         selected: Option<&[String]>,
         stage: &Stage,
     ) -> Result<()> {
@@ -194,11 +200,11 @@ impl Runner {
                 ));
             }
         }
-        let total_count = transfer_count * sources.len() as u64;
+        let total_count = backlog.transfer_count * sources.len() as u64;
         stage.set_length(total_count);
         let started_at = self.context.clock.read_time();
         let submissions = sources.iter().map(|(session, load, destinations)| {
-            submit_backlog(session, load, destinations, (transfer_count, cancel_percent), stage)
+            submit_backlog(session, load, destinations, backlog, stage)
         });
         try_join_all(submissions).await?;
         let seconds = to_seconds(self.context.clock.read_time() - started_at);

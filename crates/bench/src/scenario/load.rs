@@ -51,6 +51,10 @@ pub struct Load {
     pub status_reads_per_second: f64,
     /// Arrival rate of proof requests for transfers of the whole run.
     pub proof_reads_per_second: f64,
+    /// Arrival rate of status reads of transfers of the whole run.
+    pub history_reads_per_second: f64,
+    /// Arrival rate of resends of transfers of the whole run.
+    pub history_resends_per_second: f64,
 }
 
 impl Default for Load {
@@ -75,6 +79,8 @@ impl Default for Load {
             remote_reads_per_second: 0.0,
             status_reads_per_second: 0.0,
             proof_reads_per_second: 0.0,
+            history_reads_per_second: 0.0,
+            history_resends_per_second: 0.0,
         }
     }
 }
@@ -83,6 +89,13 @@ impl Load {
     /// Returns a copy in which the keys of a `set_load` step replace the current values.
     pub fn apply_changes(&self, changes: &toml::Table) -> Result<Self> {
         overlay_keys(self, changes)
+    }
+
+    /// Returns the arrival rate of all requests for transfers of the whole run.
+    pub(crate) fn get_history_request_rate(&self) -> f64 {
+        self.proof_reads_per_second
+            + self.history_reads_per_second
+            + self.history_resends_per_second
     }
 
     /// Returns the weight of each of `regions` as a destination.
@@ -114,6 +127,8 @@ impl Load {
             ("remote_reads_per_second", self.remote_reads_per_second, MAX_RATE),
             ("status_reads_per_second", self.status_reads_per_second, MAX_RATE),
             ("proof_reads_per_second", self.proof_reads_per_second, MAX_RATE),
+            ("history_reads_per_second", self.history_reads_per_second, MAX_RATE),
+            ("history_resends_per_second", self.history_resends_per_second, MAX_RATE),
             ("opening_balance", self.opening_balance.map_or(0.0, |money| money.0), 1e12),
             ("max_amount", self.max_amount.map_or(0.0, |money| money.0), 1e12),
         ] {

@@ -56,7 +56,12 @@ pub enum Action {
     Oscillate(Oscillation),
     /// Submits cross-region transfers over the cut links as fast as they are accepted, and
     /// cancels a share of them.
-    Backlog { transfers: u64, regions: Option<Vec<String>>, cancel_percent: Option<f64> },
+    Backlog {
+        transfers: u64,
+        regions: Option<Vec<String>>,
+        cancel_percent: Option<f64>,
+        batch_size: Option<u64>,
+    },
     /// Waits until buffered transfers are final at their source.
     Drain { until_percent: Option<f64>, between: Option<[String; 2]>, timeout_seconds: Option<f64> },
     /// Sends SIGKILL.
@@ -208,6 +213,14 @@ pub enum Target {
 pub struct StepExpectations {
     /// Limit on local p99 divided by that of the baseline.
     pub max_p99_ratio: Option<f64>,
+    /// The same for the worst 5-second window.
+    pub max_worst_5s_p99_ratio: Option<f64>,
+    /// Limit on the p99 of the load generator's delay in sending a transfer or a history request.
+    pub max_send_delay_p99_ms: Option<f64>,
+    /// Limit on the transfers and history requests that got no answer.
+    pub max_errors: Option<u64>,
+    /// Limit on the replies with status 429 or 503. The step must have a label.
+    pub max_refusals: Option<u64>,
     /// Limit on local p99.
     pub max_p99_ms: Option<f64>,
     /// Limit on the p99 of the time until a cross-region transfer is final at its source.
@@ -277,8 +290,13 @@ impl Step {
         }
         let has_baseline = scenario.steps.iter().any(Self::is_baseline);
         ensure!(
-            has_baseline || self.expect.max_p99_ratio.is_none(),
-            "max_p99_ratio needs a step labelled \"baseline\""
+            has_baseline
+                || self.expect.max_p99_ratio.or(self.expect.max_worst_5s_p99_ratio).is_none(),
+            "max_p99_ratio and max_worst_5s_p99_ratio need a step labelled \"baseline\""
+        );
+        ensure!(
+            self.label.is_some() || self.expect.max_refusals.is_none(),
+            "max_refusals needs a label"
         );
         self.action.validate(scenario)
     }
@@ -318,7 +336,8 @@ impl Action {
                     .try_for_each(|between| scenario.find_pair(between).map(drop))
             }
             Self::Oscillate(oscillation) => oscillation.validate(scenario),
-            Self::Backlog { regions, cancel_percent, .. } => {
+            Self::Backlog { regions, cancel_percent, batch_size, .. } => {
+                ensure_range("batch_size", batch_size.unwrap_or(1), 1, 8192)?;
                 ensure_range("cancel_percent", cancel_percent.unwrap_or(0.0), 0.0, 100.0)?;
                 ensure!(scenario.regions.len() > 1, "backlog needs at least 2 regions");
                 regions

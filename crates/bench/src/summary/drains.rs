@@ -19,15 +19,23 @@ pub fn format_drains(report: &Report) -> String {
             number.to_string(),
             HumanCount(drain.buffered_count).to_string(),
             format_metric(Some(drain.seconds), 1),
-            format_metric(
-                drain.checkpoint_covering_backlog_seconds.map(|it| it - drain.seconds),
-                1,
-            ),
+            format_metric(work.checkpoint_seconds, 1),
+            format_metric(work.credit_reads_seconds, 1),
+            format_metric(work.feeds_seconds, 1),
             format_metric(work.remote_reads_current_seconds, 1),
             format_metric(work.background_work_seconds, 1),
         ]
     };
-    let header = ["drain", "transfers", "s", "checkpoint", "remote reads", "background work"];
+    let header = [
+        "drain",
+        "transfers",
+        "s",
+        "checkpoint",
+        "by id",
+        "feeds",
+        "remote reads",
+        "background work",
+    ];
     let table = format_table(header, 1, (1..).zip(&report.drains).map(format_row));
     format!("Drains (duration, and the seconds from its end)\n{table}")
 }

@@ -59,6 +59,30 @@ async fn report_has_the_state_of_the_backlog_and_the_usage_of_each_phase() {
 }
 
 #[tokio::test]
+async fn backlog_of_sparse_accounts_is_read_back_during_and_after_its_drain() {
+    let (_permit, directory) = (reserve_processes(2).await, tempfile::tempdir().unwrap());
+    let keys = r#"sparse_account_numbers = true
+    expect = { max_feeds_delay_seconds = 120 }
+    step = [
+        { action = "set_load", refund_percent = 10, history_reads_per_second = 50, history_resends_per_second = 50, proof_reads_per_second = 50 },
+        { action = "cut" },
+        { action = "backlog", transfers = 2000, batch_size = 4, cancel_percent = 10 },
+        { action = "heal" },
+        { action = "drain" },
+        { action = "run", seconds = 2, label = "after" },
+    ]"#;
+    let child = spawn_bench(directory.path(), &format!("{}{keys}", build_two_regions(1)), &[]);
+    let (status, report) = finish_bench(child, directory.path()).await;
+    assert!(status.success());
+    for name in ["checkpoint_seconds", "credit_reads_seconds", "feeds_seconds"] {
+        assert!(report["deferred_work"][name].as_f64() > Some(0.0), "{name}");
+    }
+    assert!(report["phases"]["after"]["regions"]["sg"]["history_request_count"].as_u64() > Some(0));
+    let account = report["sample_proof"]["transfer"]["debit_account"].as_str().unwrap();
+    assert_eq!(account.rsplit_once(':').unwrap().1.len(), 14);
+}
+
+#[tokio::test]
 async fn replica_of_another_host_that_is_down_is_named_before_the_set_up() {
     let (cluster, directory) = (TestCluster::start(&["sg"], 3).await, tempfile::tempdir().unwrap());
     link_client_files(&cluster, directory.path());

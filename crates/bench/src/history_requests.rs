@@ -1,10 +1,11 @@
-//! Requests for the proofs of transfers from the whole run, and their verification.
+//! Status reads, resends and proof requests for transfers from the whole run.
 //!
 //! Recent transfers would measure only the replicas' caches, so the requests draw from a uniform
 //! sample of everything that a region has acknowledged.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use anyhow::Result;
 use parking_lot::Mutex;
 
 use crate::check::ViolationKind;
@@ -14,18 +15,21 @@ use crate::history::{Outcome, Timestamp, Transfer};
 use crate::session::{Session, TimedSample};
 use crate::workload::Workload;
 
-/// Several times the number of blocks in which the reference scenario's backlog arrives.
-const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+/// Enough that 10 s at 10,000 requests a second repeat few transfers.
+const MAX_SAMPLE_SIZE: usize = 1 << 18;
+/// A session keeps this many proofs for the checker, and verifies only later ones at once. That
+/// takes CPU time from the measured replicas.
+const MAX_UNVERIFIED_PROOF_COUNT: usize = 1 << 14;
 
 /// The transfers of one region whose random ids end with enough zero bits. That number grows with
 /// the history, and most transfers are skipped without taking the lock.
 #[derive(Default)]
-pub struct ProofCandidates {
+pub struct HistorySample {
     min_zero_count: AtomicU32,
     transfers: Mutex<Vec<(Transfer, Outcome)>>,
 }
 
-impl ProofCandidates {
+impl HistorySample {
     pub fn offer_transfers(&self, transfers: &[Transfer], outcomes: &[Outcome]) {
         let is_sampled = |transfer: &Transfer| {
             transfer.id.as_u128().trailing_zeros() >= self.min_zero_count.load(Relaxed)
@@ -35,7 +39,7 @@ impl ProofCandidates {
         {
             let mut sample = self.transfers.lock();
             sample.push((*transfer, *outcome));
-            if sample.len() >= MAX_CANDIDATE_COUNT {
+            if sample.len() >= MAX_SAMPLE_SIZE {
                 self.min_zero_count.fetch_add(1, Relaxed);
                 sample.retain(|(transfer, _)| is_sampled(transfer));
             }
@@ -57,16 +61,54 @@ pub struct ProofRead {
     pub is_error: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum HistoryRequestKind {
+    StatusRead,
+    Resend,
+    Proof,
+}
+
+/// The timing of one request of any kind. Its answer is in the checker's record.
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryRequest {
+    pub scheduled_at: Timestamp,
+    pub send_delay_us: u64,
+    /// At least the timeout if the request failed.
+    pub latency_us: u64,
+    pub is_error: bool,
+}
+
 impl Session {
-    /// Fetches, times and verifies the proof of an acknowledged transfer. A transfer that no
-    /// checkpoint covers yet has none, and is not counted.
-    pub async fn measure_proof(
+    /// Sends and times a request about an acknowledged transfer.
+    pub async fn send_history_request(
+        &self,
+        kind: HistoryRequestKind,
+        (transfer, outcome): (Transfer, Outcome),
+        scheduled_at: Timestamp,
+    ) {
+        let measure_delay = || self.context.clock.read_time().saturating_sub(scheduled_at);
+        let send_delay_us = measure_delay();
+        let is_error = match kind {
+            HistoryRequestKind::StatusRead => self.read_status(transfer).await.is_err(),
+            HistoryRequestKind::Resend => self.resend_transfers(&[transfer]).await.is_err(),
+            HistoryRequestKind::Proof => {
+                self.measure_proof(transfer, outcome, scheduled_at).await.is_err()
+            }
+        };
+        let min_latency_us = if is_error { LIVE_TIMEOUT.as_micros() as u64 } else { 0 };
+        let latency_us = measure_delay().max(min_latency_us);
+        let request = HistoryRequest { scheduled_at, send_delay_us, latency_us, is_error };
+        self.recording.lock().history_requests.push(request);
+    }
+
+    /// A transfer that no checkpoint covers yet has no proof, and is not counted among the proofs.
+    async fn measure_proof(
         &self,
         transfer: Transfer,
         outcome: Outcome,
         scheduled_at: Timestamp,
-    ) {
-        let Some(reply) = self.read_proof(transfer).await.transpose() else { return };
+    ) -> Result<()> {
+        let Some(reply) = self.read_proof(transfer).await.transpose() else { return Ok(()) };
         let mut microseconds = self.context.clock.read_time().saturating_sub(scheduled_at);
         let is_error = !reply.as_ref().is_ok_and(|proof| proof.unavailable_regions.is_empty());
         if is_error {
@@ -75,8 +117,11 @@ impl Session {
         let recording = &mut *self.recording.lock();
         let latency = TimedSample { scheduled_at, microseconds };
         recording.proof_reads.push(ProofRead { latency, is_error });
-        let Ok(proof) = reply else { return };
-        let sample = ProofSample { transfer, outcome, proof, is_complete: false };
+        let sample = ProofSample { transfer, outcome, proof: reply?, is_complete: false };
+        if recording.evidence.proofs.len() < MAX_UNVERIFIED_PROOF_COUNT {
+            recording.evidence.proofs.push(sample);
+            return Ok(());
+        }
         match verify_proof(&self.context.layout, &sample) {
             Ok(()) => recording.evidence.add_verified_proof(sample.proof),
             Err(error) => {
@@ -84,6 +129,7 @@ impl Session {
                 recording.violations.add(ViolationKind::InvalidProof, description);
             }
         }
+        Ok(())
     }
 }
 
@@ -98,14 +144,13 @@ mod tests {
         const BATCH_COUNT: u32 = 300;
         let (scenario, layout) = build_scenario("");
         let mut workload = Workload::new(layout.into(), &scenario.load, 0, 1, 2);
-        let candidates = ProofCandidates::default();
+        let candidates = HistorySample::default();
         for height in 0..BATCH_COUNT {
             let outcome = Outcome { position: Position { height, index: 0 }, status: Status::Held };
             candidates.offer_transfers(&workload.draw_batch(1000), &[outcome; 1000]);
         }
         assert!(
-            (MAX_CANDIDATE_COUNT / 3..MAX_CANDIDATE_COUNT)
-                .contains(&candidates.transfers.lock().len())
+            (MAX_SAMPLE_SIZE / 3..MAX_SAMPLE_SIZE).contains(&candidates.transfers.lock().len())
         );
         let mut counts = [0; 3];
         for _ in 0..3000 {
