@@ -35,6 +35,8 @@ pub struct Feed {
 /// The reads that followed one drain.
 #[derive(Clone, Debug)]
 pub struct CreditReads {
+    /// The size of the sample.
+    pub read_by_id_count: usize,
     /// When every sampled credit had been read by id.
     pub read_by_id_at: Timestamp,
     /// When every feed had been read to its end.
@@ -101,13 +103,14 @@ pub async fn read_credits(
     });
     let reads = transfers.map(|it| read_credit(sessions[it.credit.get_region()].clone(), it));
     let reads: Vec<_> = reads.collect();
+    let read_by_id_count = reads.len();
     let destinations = directions.iter().map(|&(_, destination)| destination).collect();
     let (read_by_id_at, feeds_read_at) = tokio::try_join!(
         async { run_jobs(SAMPLE_SIZE, reads).await.map(|_| clock.read_time()) },
         async { read_feeds(sessions, feeds, &destinations).await.map(|()| clock.read_time()) },
     )?;
     let credit_counts = feeds.iter().map(|feed| feed.credits.len()).collect();
-    Ok(CreditReads { read_by_id_at, feeds_read_at, credit_counts })
+    Ok(CreditReads { read_by_id_count, read_by_id_at, feeds_read_at, credit_counts })
 }
 
 /// Returns transfers of `backlog` steps that their destination must credit.

@@ -12,6 +12,7 @@ use crate::check::ViolationKind;
 use crate::context::LIVE_TIMEOUT;
 use crate::evidence::{ProofSample, verify_proof};
 use crate::history::{Outcome, Timestamp, Transfer};
+use crate::report::RequestErrors;
 use crate::session::{Session, TimedSample};
 use crate::workload::Workload;
 
@@ -99,6 +100,17 @@ impl Session {
         let latency_us = measure_delay().max(min_latency_us);
         let request = HistoryRequest { scheduled_at, send_delay_us, latency_us, is_error };
         self.recording.lock().history_requests.push(request);
+    }
+
+    /// Counts a request as failed, because too many earlier ones have no answer yet.
+    pub fn record_unsent_history_request(&self, scheduled_at: Timestamp) {
+        let send_delay_us = self.context.clock.read_time().saturating_sub(scheduled_at);
+        let latency_us = LIVE_TIMEOUT.as_micros() as u64;
+        let request = HistoryRequest { scheduled_at, send_delay_us, latency_us, is_error: true };
+        let recording = &mut *self.recording.lock();
+        recording.history_requests.push(request);
+        let example = "not sent, because too many earlier ones had no answer".into();
+        recording.errors.entry("history").or_default().merge(RequestErrors { count: 1, example });
     }
 
     /// A transfer that no checkpoint covers yet has no proof, and is not counted among the proofs.

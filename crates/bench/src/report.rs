@@ -350,6 +350,10 @@ pub struct Checked {
     pub receipt_count: usize,
     /// Proofs verified offline.
     pub proof_count: usize,
+    /// Credits that their receiving bank read by id directly after a drain.
+    pub credit_read_count: usize,
+    /// Credits from other regions in the feeds that were read.
+    pub feed_credit_count: usize,
     /// Receipts that the last audit found in the present chains.
     pub audited_receipt_count: usize,
     /// Events that the last audit exported and replayed.

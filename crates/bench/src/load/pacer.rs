@@ -21,6 +21,9 @@ const MIN_CLOSED_LOOP_REQUESTS: usize = 8;
 const MAX_CLOSED_LOOP_REQUESTS: usize = 1024;
 /// One in this many remote reads sends `min_checkpoint`.
 const MIN_CHECKPOINT_INTERVAL: usize = 10;
+/// About a second of a shard's arrivals. The client retries a refused request, so without a limit an
+/// overloaded replica multiplies the shard's work until it falls behind its schedule.
+const MAX_HISTORY_REQUESTS_IN_FLIGHT: usize = 2500;
 
 #[derive(Clone, Copy)]
 enum RequestKind {
@@ -166,7 +169,10 @@ impl Pacer {
             }
             RequestKind::History(kind) => {
                 let samples = &shard.session.context.history_samples;
-                if let Some(drawn) = samples[shard.session.region].draw_transfer(workload) {
+                // Each request in flight holds a reference to the shard.
+                if Arc::strong_count(&shard) > MAX_HISTORY_REQUESTS_IN_FLIGHT {
+                    shard.session.record_unsent_history_request(scheduled_at);
+                } else if let Some(drawn) = samples[shard.session.region].draw_transfer(workload) {
                     tokio::spawn(async move {
                         shard.session.send_history_request(kind, drawn, scheduled_at).await;
                     });

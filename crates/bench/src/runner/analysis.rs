@@ -99,6 +99,9 @@ impl RunRecord {
             report.sample_proof = proofs
                 .max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
         }
+        let credit_reads = self.drains.iter().filter_map(|drain| drain.credit_reads.as_ref());
+        report.checked.credit_read_count = credit_reads.map(|reads| reads.read_by_id_count).sum();
+        report.checked.feed_credit_count = self.feeds.iter().map(|feed| feed.credits.len()).sum();
         report.checked.audited_receipt_count = self.audited_receipt_count;
         report.checked.replayed_event_count = self.replayed_event_count;
         report.violations = violations.into_list();

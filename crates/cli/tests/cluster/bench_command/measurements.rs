@@ -77,6 +77,8 @@ async fn backlog_of_sparse_accounts_is_read_back_during_and_after_its_drain() {
     for name in ["checkpoint_seconds", "credit_reads_seconds", "feeds_seconds"] {
         assert!(report["deferred_work"][name].as_f64() > Some(0.0), "{name}");
     }
+    assert!(report["checked"]["credit_read_count"].as_u64() > Some(50));
+    assert!(report["checked"]["feed_credit_count"].as_u64() > Some(1000));
     assert!(report["phases"]["after"]["regions"]["sg"]["history_request_count"].as_u64() > Some(0));
     let account = report["sample_proof"]["transfer"]["debit_account"].as_str().unwrap();
     assert_eq!(account.rsplit_once(':').unwrap().1.len(), 14);
