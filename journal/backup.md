@@ -163,6 +163,13 @@ like one that did not. No check can tell the two apart, so no alarm can follow. 
 `resume-local-writes`: the chain that it continues has no trace of a lost local debit. Both are the
 contract, and the commands print it, also with `--json`, which had omitted it.
 
+A host often can tell. The commit index beside its signing key outlives the data volume, but the restore deleted it unread, as "ahead by
+design". A directory whose log was unreadable counted as a lost disk, although its own `commit-index` was intact. Both are now compared
+like a log. The backup must have the recorded entry, by index, term and cluster; a later term alone is no evidence, since a restore raises it.
+The record has no time, so the consent given to `check` covers it by the file's modification time. The member set and the key are now checked
+first: otherwise the refusal for lost blocks would advise `--accept-rollback` where that does not suffice. The rejoin watermark is not compared,
+because its entry need not be committed. 14 process tests had erased only a data directory and restored an older backup without consent.
+
 ## The end of resumed local writes
 
 [A possible loss ends resumed local writes](bug-005-second-rollback.md). The executor found it in the entries' terms and contexts,

@@ -7,10 +7,11 @@
 //! catch up from, and its first new head would contradict any later one that another region holds,
 //! which stops its channels for good. The comparison with the other regions therefore comes first:
 //! without a [`Clearance`], no directory that may vote is written. The other regions know nothing
-//! of the last blocks, so each host also compares the backup with the logs that it still has.
+//! of the last blocks, so each host also compares the backup with the logs and commit indexes that it still has.
 
 mod archive;
 mod check;
+mod commit_record;
 mod copy;
 mod credentials;
 mod follow;
@@ -28,6 +29,7 @@ pub use check::{CheckOptions, Clearance, PeerFinding, check_backup};
 pub use copy::{copy_from_cluster, copy_from_disk};
 pub use credentials::CredentialChanges;
 pub use follow::{FollowEvent, follow_region};
+pub use host_check::HostFindings;
 pub use readmission::{
     ReadmissionOptions, ReadmissionReport, prepare_readmission, request_readmission,
 };

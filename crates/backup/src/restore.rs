@@ -8,11 +8,12 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_config::{Access, ServerConfig, create_directory};
-use zledger_replica::{RestoreScope, remove_host_record, restore_directory};
+use zledger_replica::{RestoreScope, restore_directory};
 use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Signer};
 
-use crate::host_check::{AcceptedLoss, check_host};
+use crate::commit_record::CommitRecord;
+use crate::host_check::{AcceptedLoss, HostFindings, check_host};
 use crate::overlay::OverlayDisk;
 use crate::surviving_log::MOVED_PREFIX;
 use crate::verify::execute_backup;
@@ -51,6 +52,8 @@ pub struct RestoreReport {
     pub previous_directory: Option<PathBuf>,
     /// The new paths of the directories that have, or may have had, blocks that the region has lost.
     pub discarded_directories: Vec<PathBuf>,
+    /// Present for a region's restore.
+    pub host: Option<HostFindings>,
 }
 
 /// Verifies `archive`, and only then writes the data directory of `signer`'s replica.
@@ -83,7 +86,8 @@ pub fn restore_backup(
     let mut commit_index = backup.verification.certified_height;
     if let Some(clearance) = clearance {
         clearance.require_match(&backup.verification)?;
-        loss = check_host(archive, genesis, &backup, &clearance, former_disk.clone(), options)?;
+        let disk = former_disk.clone();
+        loss = check_host(archive, (genesis, signer), &backup, &clearance, disk, options)?;
         appended = clearance.create_entries(archive)?;
         // Every host gets this log. An uncommitted change would also need the former voters.
         commit_index = commit_index.max(backup.configuration_height);
@@ -110,11 +114,7 @@ pub fn restore_backup(
             .with_context(|| format!("cannot remove {watermark_path:?}"))?;
     }
     if scope == RestoreScope::Region {
-        FileSystemDisk::open_shared(config.signing_key.with_file_name("."))
-            .and_then(|key_disk| remove_host_record(&key_disk, signer))
-            .context(
-                "cannot remove the commit index beside signing_key, which is ahead of the backup",
-            )?;
+        CommitRecord::remove(config, signer)?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
     let files = files.chain(appended.chunks(ENTRIES_PER_WRITE).map(|chunk| Ok(chunk.to_vec())));
@@ -124,6 +124,7 @@ pub fn restore_backup(
         verification: backup.verification,
         previous_directory,
         discarded_directories,
+        host: (scope == RestoreScope::Region).then_some(loss.findings),
     })
 }
 

@@ -63,7 +63,7 @@ pub(crate) struct SurvivingLog {
     pub end: LogPosition,
     committed_height: u64,
     /// The height that the directory's other files show the log to have reached.
-    recorded_height: u64,
+    pub recorded_height: u64,
     /// Whether the log may once have had more blocks. Zeros over them leave no trace in the log.
     has_lost_tail: bool,
     /// Whether the replica did not know itself to be behind.

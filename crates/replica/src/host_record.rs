@@ -38,8 +38,13 @@ impl KeyDirectory {
 }
 
 /// Returns the name of the record of `signer`'s replica in its [`KeyDirectory`].
-fn get_host_record_name(signer: &Signer) -> String {
+pub fn get_host_record_name(signer: &Signer) -> String {
     format!("commit-index-{}-{}-{}", signer.ledger, signer.region, signer.replica)
+}
+
+/// Returns the entry in the record of `signer`'s replica, if that exists and is intact.
+pub fn load_host_record(key_disk: &dyn Disk, signer: &Signer) -> Option<CommittedEntry> {
+    CommittedEntry::decode(&load_hint(key_disk, &get_host_record_name(signer))?)
 }
 
 /// Durably removes the record of `signer`'s replica, whose log is shortened on purpose.
@@ -72,10 +77,12 @@ fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
 /// An entry that was committed and durable on this host. The order is that of a cluster's history,
 /// in which a restored region continues in later terms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CommittedEntry {
-    /// See [`ClusterId`](crate::cluster_id::ClusterId).
+pub struct CommittedEntry {
+    /// The time of the cluster's first block that has one, which identifies the cluster.
     pub creation_time_ms: u64,
+    /// The entry's term.
     pub term: u64,
+    /// The entry's index.
     pub index: u64,
 }
 
@@ -92,7 +99,7 @@ impl CommittedEntry {
 
     /// Returns whether `log`, which ends at `last_index`, is older than this entry. A log of
     /// unknown `creation_time_ms` is taken to be of the same cluster.
-    pub fn is_after_log(
+    pub(crate) fn is_after_log(
         self,
         log: &impl LogSource,
         last_index: u64,
@@ -123,8 +130,7 @@ pub(crate) struct HostRecord {
 impl HostRecord {
     pub fn load(directory: KeyDirectory, signer: &Signer) -> Self {
         let name = get_host_record_name(signer);
-        let bytes = directory.get_disk().ok().and_then(|disk| load_hint(disk, &name));
-        let entry = bytes.and_then(|bytes| CommittedEntry::decode(&bytes));
+        let entry = directory.get_disk().ok().and_then(|disk| load_host_record(disk, signer));
         Self { directory, name, state: RecordState { entry, ..RecordState::default() }.into() }
     }
 

@@ -75,7 +75,9 @@ pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
 pub use history::decode_block;
-pub use host_record::{KeyDirectory, remove_host_record};
+pub use host_record::{
+    CommittedEntry, KeyDirectory, get_host_record_name, load_host_record, remove_host_record,
+};
 pub use host_record_writer::HostRecordWriter;
 pub use identity::{format_directory, has_rejoined};
 pub use keys::KeyStore;

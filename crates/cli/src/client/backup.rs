@@ -13,8 +13,8 @@ use clap::{Args, Subcommand, value_parser};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use zledger_backup::{
-    Archive, CheckOptions, CredentialChanges, Progress, RestoreOptions, Verification, check_backup,
-    copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
+    Archive, CheckOptions, CredentialChanges, HostFindings, Progress, RestoreOptions, Verification,
+    check_backup, copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
 };
 use zledger_config::{ServerConfig, load_trust_root, read_client_identity};
 use zledger_server::RestoreScope;
@@ -97,7 +97,7 @@ enum Command {
         /// named, as in 0,1,2. If one runs, the region's money can be spent twice
         #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
         stopped_replicas: Vec<u8>,
-        /// Go on although another region has seen more, or a data directory has more. This loses
+        /// Go on although another region has seen more, or a host has committed more. This loses
         /// acknowledged transfers. In the first case, an alarm stops the region's channels and
         /// its writes
         #[arg(long)]
@@ -280,7 +280,8 @@ fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
     ];
     let commands = commands.into_iter().flatten().map(str::to_owned);
     format!(
-        "{}The backup may be restored with --whole-region until {:.0}.",
+        "{}not checked: the blocks that reached no other region. Each host's restore compares its \
+         own disks.\nThe backup may be restored with --whole-region until {:.0}.",
         findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
         clearance.expires_at
     )
@@ -312,10 +313,24 @@ fn restore(
     for path in &report.discarded_directories {
         text += &format!("the region loses the blocks that only {} has\n", path.display());
     }
-    if scope == RestoreScope::Region {
+    if let Some(findings) = &report.host {
+        text += &format_host_findings(findings);
         warn_of_loss(report.verification.height);
     }
     Ok((json!(report), text))
+}
+
+fn format_host_findings(findings: &HostFindings) -> String {
+    let losses = findings.accepted_losses.iter().map(|loss| format!("accepted loss: {loss}\n"));
+    let sources = [
+        (findings.log_height, "log"),
+        (findings.committed_height, "commit index beside signing_key"),
+    ];
+    let comparisons = sources.map(|(height, source)| match height {
+        Some(height) => format!("compared with this host's {source}, at height {height}\n"),
+        None => format!("not checked: this host has no readable {source}\n"),
+    });
+    comparisons.into_iter().chain(losses).collect()
 }
 
 /// No check can exclude this loss, because the other regions know only the heads that reached them.

@@ -298,7 +298,7 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
-    let report = cluster.run_text(&format_check("backup")).await;
+    let report = cluster.run_text(&format_check("backup --accept-rollback")).await;
     assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
     restore_single_replica(&cluster).await;
 
@@ -347,7 +347,7 @@ async fn clearance_need_not_outlast_the_verification() {
     back_up(&cluster).await;
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
-    let mut expired = cluster.run_json(&format_check("backup")).await;
+    let mut expired = cluster.run_json(&format_check("backup --accept-rollback")).await;
     expired["expires_at"] = "2000-01-01T00:00:00Z".into();
 
     let (config, directory) =

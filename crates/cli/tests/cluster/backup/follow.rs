@@ -46,7 +46,7 @@ async fn start_cluster(replica_count: u8) -> TestCluster {
 }
 
 async fn restore_region(cluster: &TestCluster, directory: &str, replicas: &[ReplicaName]) {
-    cluster.run_json(&format_check(directory)).await;
+    cluster.run_json(&format_check(&format!("{directory} --accept-rollback"))).await;
     for replica in replicas {
         let command =
             format_restore(replica).replace("restore backup", &format!("restore {directory}"));

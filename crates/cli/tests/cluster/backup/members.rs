@@ -65,6 +65,7 @@ async fn check_and_restore_of_a_region_state_what_can_be_lost() {
     back_up(&cluster).await;
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
+    cluster.remove_commit_record(&replicas[0]);
     for command in [format_check("backup"), format_region_restore(&replicas[0])] {
         let output = run_command(cluster.get_directory(), &format!("{command} --json")).await;
         let warning = String::from_utf8(output.stderr).unwrap();
@@ -104,6 +105,7 @@ async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_it
     for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
         std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
     }
+    cluster.remove_commit_record(&replicas[0]);
     cluster.run_json(&format_check("backup --cluster edited.json")).await;
     let output = run_command(cluster.get_directory(), &format_region_restore(&replicas[0])).await;
     assert!(!output.status.success(), "a running region was restored");

@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::net::{TcpListener, TcpStream};
+use zledger_backup::Manifest;
 use zledger_config::{CertificateAuthority, layout};
+use zledger_replica::{find_recorded_log_end, load_host_record};
+use zledger_storage::FileSystemDisk;
 use zledger_testbed::ReplicaName;
 
 use super::{
@@ -35,10 +38,16 @@ async fn stop_after_backup(cluster: TestCluster) -> (TestCluster, Vec<ReplicaNam
     (cluster, replicas)
 }
 
-/// Like [`stop_region`], with every disk but the first erased.
+/// Leaves the host no evidence of the blocks that it had.
+fn erase_host(cluster: &TestCluster, replica: &ReplicaName) {
+    erase_disk(cluster, replica);
+    cluster.remove_commit_record(replica);
+}
+
+/// Like [`stop_region`], with every host but the first erased.
 async fn lose_other_disks(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     let (cluster, replicas) = stop_region(replica_count).await;
-    replicas[1..].iter().for_each(|replica| erase_disk(&cluster, replica));
+    replicas[1..].iter().for_each(|replica| erase_host(&cluster, replica));
     (cluster, replicas)
 }
 
@@ -160,7 +169,7 @@ async fn damaged_directory_is_no_obstacle_once_its_replica_has_rejoined() {
 #[tokio::test]
 async fn restored_minority_catches_up_with_a_majority_that_was_not_restored() {
     let (cluster, replicas) = stop_region(5).await;
-    erase_disk(&cluster, &replicas[4]);
+    erase_host(&cluster, &replicas[4]);
     cluster.run_json(CHECK).await;
     cluster.run_json(&format_region_restore(&replicas[4])).await;
     replicas[..4].iter().for_each(|replica| cluster.remove_watermark(replica));
@@ -224,6 +233,78 @@ async fn rollback_is_accepted_for_one_host() {
     assert!(fs::exists(format!("{discarded}/identity")).unwrap());
     restore_single_replica(&cluster).await;
     assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+/// Returns a stopped region of one replica, whose two commit indexes cover a transfer of 7 that the
+/// backup lacks, and the text that names the first missing height.
+async fn stop_after_recorded_commit() -> (TestCluster, ReplicaName, String) {
+    let (cluster, replicas) = stop_region(1).await;
+    let height = Manifest::load(&cluster.get_directory().join("backup")).unwrap().height;
+    cluster.restart_replicas(&replicas).await;
+    wait_for_recorded_commit(&cluster, &replicas[0]).await;
+    cluster.kill_replicas(&replicas).await;
+    (cluster, replicas[0].clone(), format!("lacks at least heights {} to", height + 1))
+}
+
+/// Waits until both commit indexes of `replica` cover all that is committed now.
+async fn wait_for_recorded_commit(cluster: &TestCluster, replica: &ReplicaName) {
+    let (config, height) =
+        (cluster.load_config(replica), cluster.get_newest_status("sg").await.height);
+    let (_, signer) = zledger_server::load_identity(&config).unwrap();
+    let [data_disk, key_disk] = [config.data_directory, config.signing_key.with_file_name(".")]
+        .map(|directory| FileSystemDisk::open_shared(directory).unwrap());
+    wait_until("the commit indexes are current", async || {
+        load_host_record(&key_disk, &signer).is_some_and(|entry| entry.index >= height)
+            && find_recorded_log_end(&data_disk).is_ok_and(|end| end >= height)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn commit_index_beside_the_key_prevents_an_unaccepted_loss() {
+    let (cluster, replica, lost_heights) = stop_after_recorded_commit().await;
+    erase_disk(&cluster, &replica);
+    cluster.run_json(CHECK).await;
+    let restore = format_region_restore(&replica);
+    // A refusal keeps the evidence.
+    for _ in 0..2 {
+        assert_refusal(&cluster, &restore, &lost_heights).await;
+    }
+    let report = cluster.run_text(&format!("{restore} --accept-rollback")).await;
+    assert!(report.contains("accepted loss") && report.contains(&lost_heights), "{report}");
+    assert!(report.contains("not checked: this host has no readable log"), "{report}");
+    cluster.restart_replicas(&[replica]).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn commit_index_of_a_directory_without_a_log_prevents_an_unaccepted_loss() {
+    let (cluster, replica, lost_heights) = stop_after_recorded_commit().await;
+    cluster.remove_commit_record(&replica);
+    for entry in fs::read_dir(cluster.load_config(&replica).data_directory).unwrap() {
+        let entry = entry.unwrap();
+        if entry.file_name().to_string_lossy().starts_with("log") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.run_json(CHECK).await;
+    let restore = format_region_restore(&replica);
+    assert_refusal(&cluster, &restore, &lost_heights).await;
+    let report = cluster.run_text(&format!("{restore} --accept-rollback")).await;
+    assert!(report.contains("not checked: this host has no readable commit index"), "{report}");
+}
+
+#[tokio::test]
+async fn accepted_rollback_covers_no_commit_index_from_after_its_check() {
+    let (cluster, replica, lost_heights) = stop_after_recorded_commit().await;
+    erase_disk(&cluster, &replica);
+    cluster.run_json(&format!("{CHECK} --accept-rollback")).await;
+    restore_single_replica(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    wait_for_recorded_commit(&cluster, &replica).await;
+    cluster.controller.kill(&replica).await.unwrap();
+    erase_disk(&cluster, &replica);
+    assert_refusal(&cluster, &format_region_restore(&replica), &lost_heights).await;
 }
 
 #[tokio::test]
@@ -292,7 +373,7 @@ async fn attested_majority_does_not_override_a_host_whose_log_is_under_repair() 
     fs::write(path, log).unwrap();
     cluster.run_json(CHECK).await;
     for replica in &replicas[1..] {
-        erase_disk(&cluster, replica);
+        erase_host(&cluster, replica);
         cluster.run_json(&format_region_restore(replica)).await;
     }
     for replica in &replicas {
@@ -341,7 +422,7 @@ async fn attested_majority_does_not_override_a_host_that_is_starting() {
 /// Restores and starts all but the first of `replicas`, and attests them while that one runs.
 async fn attest_beside_running_host(cluster: &TestCluster, replicas: &[ReplicaName]) {
     for replica in &replicas[1..] {
-        erase_disk(cluster, replica);
+        erase_host(cluster, replica);
         cluster.run_json(&format_region_restore(replica)).await;
         cluster.controller.restart(replica).await.unwrap();
     }
