@@ -14,7 +14,7 @@ certified head that shows the channel as stopped, with the ids that its index la
 of its `Decision` events on the next ones. The source applies each decision on the same transfer, refunds
 each absent one, and skips a hold that no evidence decides. Both directions use this one rule.
 
-A skipped hold never ends, so all other holds still end in order. The state keeps the skipped ranges, and
+A skipped hold ends only by a [verdict](#verdicts) or a [readmission](readmission.md#after-a-closure), so all others end in order. The state keeps the skipped ranges, and
 statuses, statements, bank reports and the auditor's replay consult them. A head's `resolved_count` stays at
 the first open hold, so no head or checkpoint changes its format. A proof of a later hold can therefore omit
 its ending unnoticed, which `verify-proof` says.
@@ -63,9 +63,7 @@ operator selects two forks. Nothing can prevent that: the second may be cut off 
 | The destination decided the id with other content | A refund makes one id both credited and refunded. A release pays what nobody received |
 | A transfer ended before the rollback lost one side | No hold is left. Repeating a lost debit can overdraw |
 
-`hold_whose_certified_credit_is_lost_ends` is expected to fail.
-
-## Still open
+## Two regions that lost history
 
 Between two regions that both lost history, decided holds end, and the others stay open. The stopped source gets
 no later checkpoint, and any of those can prove a credit that the destination has lost. The two regions alone cannot
@@ -87,10 +85,27 @@ refusals but no ids, so it is equal in the second counterexample. The trees that
 destination's blocks and the source's holds, can end in lost history, for which nobody has a proof. The third region
 would have to find the first head with each count, get a consistency proof for it from the stopped destination, and sign
 the result for the stopped source. That is a new protocol among three regions whose error refunds a credited transfer,
-and it is not built. `undelivered_hold_between_two_rolled_back_regions_is_refunded` is expected to fail.
+and it is not built.
 
 `zledger reconcile` lists all open holds as `undecided_holds`. A credit that no surviving head covers is unknown
 to the source, so its event can outlive a refund, like any receipt of a lost block.
+
+## Verdicts
+
+No rule can decide these holds, so an operator does, in the source's chain. `DecideHolds` records the verdict, and the leader applies it
+with `ApplyVerdict`, 256 holds at a time. The state machine derives the endings from the record, so a leader cannot choose them.
+
+| Option | Verdict |
+|---|---|
+| The command itself ends the holds | A request has exactly one event, and a backlog has millions of endings |
+| A range of sequence numbers for each verdict | Built first. No API shows a sequence number, and skipped holds would have to end in any order |
+| **One ending for all open holds, and a list of exceptions by id** | Chosen. The CLI reads each exception first, because a mistyped id gives the opposite ending |
+| Apply it at once | It would override an answer that arrives 2 s later. So it first covers only what an answer has skipped, and the rest after 10 s without one |
+
+Skipped holds end in order among themselves, but after later holds, which broke four derived structures. The file of resolutions is
+sorted, so it omits them, and the state lists their blocks instead (`LateEnding`), which statements need anyway. The flow tables count such a
+refund like a cancellation, which was already unordered. The feed's search for a released hold restarts at the first segment. The auditor
+keeps those transfers and refunds in memory.
 
 **Tests.** In `accepted_rollback` on real processes: `holds_of_the_stopped_channels_end_once_local_writes_resume`,
 `holds_behind_lost_credits_are_refunded` and `holds_with_reused_sequence_numbers_end_by_their_ids`. Also `closure::*` on

@@ -132,19 +132,37 @@ global consensus. The model of the first design is in the history of the same fi
   accounts and ids.
 - One verdict covers all indeterminate holds without a receipt, and the plan keeps them all in memory.
 
-## Why it is off
+## After a closure
 
-The design assumes that a stopped channel's holds stay open. Since protocol version 3 they end by final heads, outside the outcome stream.
-An approval is rejected once the approving region's channel has a `ClosureState`, but that covers only one side. A region that was restored
-and stopped refunds its own holds by a peer's final head, and the peer records nothing of that. A readmission from the earlier backup
-finds such a hold open, and delivers it: the bank was told `refunded`, and the payee is credited. This was found by reading.
+The first design assumed that a stopped channel's holds stay open. Since protocol version 3 they [end by final heads](bug-066-holds-after-alarm.md),
+outside the outcome stream. The rolled-back chain refunds its own holds, and the peer records nothing of that. A readmission from the backup found
+such a hold open and delivered it: the bank was told `refunded`, and the payee was credited. `models/readmission/closure.rs` adds the rolled-back
+chain, both closures and verdicts to the model, with cancellations, and finds that payment.
 
-So `Settings::is_readmission_enabled` is false, and only tests set it. Refusing an approval for every channel that an alarm has made final
-would remove the case, but also the readmission of a rolled-back or forked region. The complete fix joins `models/closure.rs` and
-`models/readmission.rs`, makes final outcomes evidence, and lets the rebuild end skipped holds.
+| Rule | Without it, the model finds |
+|---|---|
+| After an alarm, the peers refuse every hold in the backup's tree that they have not decided (`AbandonHolds`) | A refunded hold is credited |
+| The peer's final outcomes and verdicts dictate the rebuild's decisions | The ends disagree, and money appears |
+| A backup whose decision contradicts one is refused | The ends disagree |
+| The peer takes the new epoch's outcome batches from its old stream position (`DeliverLateOutcomes`) | The channel cannot drain, and a skipped hold stays open |
+| Those batches pass over the holds that have ended | A hold is refunded twice |
 
-The rebuild also assumed that a parcel has one time. A parcel's leaf covers the time of each hold, so the plan repeats each run of equal
-times in a block of its own. It still cannot repeat a time that decreased within a channel, as after a time reset in the lost blocks.
+| Option | Verdict |
+|---|---|
+| Refuse an approval once a channel has closure state | The interim rule. It covered one side, and excluded every rolled-back region whose operator had resumed writes |
+| The rebuild cancels the undecided holds | Their leaves are in the tree, so no mask can be added |
+| Always abandon them | A loss without an alarm would refund transfers that only need delivery |
+| The request carries the counts | An adoption has no request. The new epoch's head has them, and is certified |
+| The peer stores its stream position at the first final outcome | A closure under version 3 has none. The batch's index is enough against duplicates |
+| The peer skips the batches below its cursor | Its copy of the stream serves proofs, and is the evidence of the next readmission |
+| The head keeps `is_stopped` until the channel reopens | A stale flag would count as the third region's alarm in a later closure. The cut compares epochs instead |
 
-Two more gaps were found by reading. `debit_query.rs` records a permanent empty list of debited banks for a region with an alarm, and a readmitted
-region's own list can lack the debits that it lost. And `backup readmit` shares the host checks of `restore`, but has no test of them.
+The last row solves a problem that the model has no checkpoints to show. An approval clears the alarm, but the approver has ended holds that the
+lost region's old head has not decided. No cut was valid until the rebuild, and the third region refused the approver's heads.
+
+For a recovery that starts from any host's log, the plan needs only a ledger at the base and each peer's evidence. It stays refused where a peer is
+stopped too. Holds then end by a verdict.
+
+A parcel's leaf covers the time of each hold, so the plan repeats each run of equal times in a block of its own. Where a time decreases, a lost
+block had a time reset, and `RebuildStep::ResetTime` repeats it. An alarm records an empty list of debited banks in place of the stopped region's
+answer. The first head of the new epoch removes it, not the approval, which would have made the peers' ISO 20022 payments wait during the rebuild.

@@ -83,7 +83,13 @@ func (h head) getFields() []byte {
 			e.writeTree(start.Base)
 			e.writeIntegers(start.StartHeight)
 		}
-		e.writeIntegers(0)
+		e.writeIntegers(0, uint64(len(summary.AbandonedCounts)))
+		for destination := 0; destination <= math.MaxUint8; destination++ {
+			if count, isListed := summary.AbandonedCounts[region(destination)]; isListed {
+				e = append(e, byte(destination))
+				e.writeIntegers(count)
+			}
+		}
 	}
 	e.writeIntegers(h.AccountsHeight.height, 0, uint64(len(h.Channels)))
 	for index, side := range h.Channels {

@@ -28,7 +28,8 @@ func (c cut) verifyBalance() error {
 	for peer := range c {
 		stoppedCount := 0
 		for owner := range c {
-			if c.getChannel(region(owner), region(peer)).isStopped() {
+			isReadmitting := c.getHead(region(owner)).getEpochOf(region(peer)) > c.getHead(region(peer)).getEpoch()
+			if isReadmitting || c.getChannel(region(owner), region(peer)).isStopped() {
 				stoppedCount++
 			}
 		}

@@ -20,8 +20,9 @@ type epochStart struct {
 }
 
 type readmissionSummary struct {
-	Epochs     []epochStart
-	Shortfalls map[currency]tally
+	Epochs          []epochStart
+	Shortfalls      map[currency]tally
+	AbandonedCounts map[region]uint64
 }
 
 type adoption struct {
@@ -38,11 +39,23 @@ type readmissionRequest struct {
 	Attestation string
 }
 
+type transferKey struct {
+	Bank uint16
+	ID   [16]byte
+}
+
 type shortfallClearance struct {
-	Transfers []struct {
-		Bank uint16
-		ID   [16]byte
+	Transfers     []transferKey
+	Justification string
+}
+
+type channelVerdict struct {
+	Destination region
+	Ending      struct {
+		enum
+		Refund, Release *struct{}
 	}
+	Exceptions    []transferKey
 	Justification string
 }
 
@@ -70,13 +83,21 @@ type rebuildStep struct {
 	}
 	Complete         *[]uint64
 	RecordLostWrites *[]struct{ Kind, Detail string }
+	AbandonHolds     *struct {
+		Destination region
+		Count       uint64
+	}
+	ResetTime *struct{}
 }
 
 // getEpoch returns the last epoch that the head lists for its own region, or 0.
-func (h head) getEpoch() (epoch uint32) {
+func (h head) getEpoch() uint32 { return h.getEpochOf(h.Region) }
+
+// getEpochOf returns the last epoch that the head lists for subject, or 0.
+func (h head) getEpochOf(subject region) (epoch uint32) {
 	if summary := h.AccountsHeight.readmissions; summary != nil {
 		for _, start := range summary.Epochs {
-			if start.Region == h.Region {
+			if start.Region == subject {
 				epoch = start.Epoch
 			}
 		}

@@ -178,6 +178,7 @@ type adminAction struct {
 
 	ApproveReadmission *readmissionRequest `version:"4"`
 	ClearShortfalls    *shortfallClearance `version:"4"`
+	DecideHolds        *channelVerdict     `version:"4"`
 }
 
 type suspensionChange struct {
@@ -370,6 +371,7 @@ type control struct {
 		Banks []uint16
 	} `version:"4"`
 	SetHeadSecret *tlog.Hash `version:"4"`
+	CiteVerdict   *region    `version:"4"`
 }
 
 type certifiedStateRoot struct {

@@ -147,6 +147,9 @@ pub enum AdminAction {
         /// The reason, in up to 1,024 bytes.
         justification: String,
     },
+    /// Records how the open holds of a channel that an alarm has stopped end. The destination's
+    /// evidence takes precedence, and a later verdict replaces this one for the holds still open.
+    DecideHolds(crate::ChannelVerdict),
     /// Raises the region's protocol version for good. It is refused unless every replica of every
     /// region that no alarm has stopped is reachable and supports the version.
     ActivateProtocolVersion {

@@ -55,8 +55,8 @@ pub use payment::Iso20022Payment;
 pub use performance::{LogSyncs, WriteCounts, Writes};
 pub use problem::{Problem, ProblemCode};
 pub use readmission::{
-    HoldDecision, HoldVerdict, ReadmissionRecord, ReadmissionRequest, Readmissions, Shortfall,
-    TransferKey,
+    ChannelVerdict, HoldDecision, HoldEnding, HoldVerdict, ReadmissionRecord, ReadmissionRequest,
+    Readmissions, Shortfall, TransferKey, VerdictRecord,
 };
 pub use reconciliation::{BankReport, ChannelReport, OldestHold, Reconciliation};
 pub use reconciliation::{RefundTally, ReportSource, Tally};
@@ -97,6 +97,7 @@ display_as_json_name!(
     AuditKind,
     Direction,
     EntryKind,
+    HoldEnding,
     HoldVerdict,
     LinkBlocker,
     LinkMode,

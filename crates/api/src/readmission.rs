@@ -34,6 +34,44 @@ pub struct Readmissions {
     pub records: Vec<ReadmissionRecord>,
     /// Its shortfalls that are not cleared.
     pub shortfalls: Vec<Shortfall>,
+    /// Its verdicts on the holds of stopped channels, in the order of its chain.
+    pub verdicts: Vec<VerdictRecord>,
+}
+
+/// An operator's verdict on the open holds of a stopped channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChannelVerdict {
+    /// The region that the holds are for.
+    pub destination: RegionName,
+    /// The ending of each open hold that is not in `exceptions`.
+    pub ending: HoldEnding,
+    /// The transfers that get the other ending.
+    #[serde(default)]
+    pub exceptions: Vec<TransferKey>,
+    /// The reason, in up to 1,024 bytes.
+    pub justification: String,
+}
+
+/// How a hold ends at its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldEnding {
+    /// The transfer is refunded as `channel_stopped`.
+    Refund,
+    /// The transfer is settled, and no account is credited.
+    Release,
+}
+
+/// A verdict that a region has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerdictRecord {
+    /// The verdict.
+    pub verdict: ChannelVerdict,
+    /// The id of the credential that recorded it.
+    pub operator: String,
+    /// The block that recorded it.
+    pub height: u64,
 }
 
 /// A request that a region has approved, or by which it was readmitted.

@@ -22,7 +22,10 @@ pub use self::commands::{record_debited_banks, stop_local_writes};
 pub use self::drain::count_down_drain_limits;
 pub use self::members::{accept_member_set, find_signing_set};
 pub(crate) use self::readmissions::get_epoch_start;
-pub use self::readmissions::{find_epoch, summarize_readmissions};
+pub use self::readmissions::{
+    find_epoch, find_verdict, is_released_by, record_late_ending, reopen_channel,
+    summarize_readmissions,
+};
 
 /// The most credentials, revocations, bank identifiers or settlement accounts of one region.
 const MAX_TABLE_SIZE: usize = 65_536;
@@ -42,8 +45,10 @@ pub struct BlockRules<'a> {
     pub unix_ms: u64,
     /// Whether the region has recorded a global base above 0.
     pub has_global_base: bool,
-    /// For each region, whether a final head of it is recorded.
-    pub has_closure: [bool; MAX_REGION_COUNT],
+    /// For each region, whether an alarm about it is recorded.
+    pub has_alarm: [bool; MAX_REGION_COUNT],
+    /// For each region, the number of holds for it, if any of them is unresolved.
+    pub open_ends: [Option<u64>; MAX_REGION_COUNT],
 }
 
 impl BlockRules<'_> {
@@ -52,7 +57,7 @@ impl BlockRules<'_> {
     }
 
     fn can_readmit(&self, region: RegionId) -> bool {
-        self.is_peer(region) && !self.has_global_base && !self.has_closure[region.index()]
+        self.is_peer(region) && !self.has_global_base
     }
 
     fn is_peer(&self, region: RegionId) -> bool {

@@ -74,7 +74,8 @@ pub(crate) fn execute_backup(
 ) -> Result<ExecutedBackup> {
     let (manifest, region) = (&archive.manifest, archive.region);
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
-    let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
+    let (mut ledger, mut outbox) =
+        (Ledger::new(genesis.clone(), region), OpenHolds::with_outcomes());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
     let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
     let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
@@ -109,6 +110,7 @@ pub(crate) fn execute_backup(
                 matcher.match_head(certified, &ledger.get_view().membership)?;
             }
         }
+        outbox.discard_applied_outcomes(&ledger.get_view());
         report_progress(ledger.height(), manifest.height);
     }
     let certified = matcher.highest.context("no signed head covers any block of the backup")?;

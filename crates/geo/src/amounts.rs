@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::view::ChannelView;
+use zledger_types::view::{ClosureState, RegionView};
 use zledger_types::{
     ChannelBatch, ChannelSummary, Currency, Flows, HoldBatch, OutcomeBatch, RegionId, Stream, Tally,
 };
@@ -39,11 +39,17 @@ pub(crate) struct StreamTotals {
     /// This region's hold batch that the last outcome decided. Outcomes carry no amounts.
     holds: HoldBatch,
     next_hold_index: u64,
+    /// With `resolved_count`, the holds that the initial `tallies` have. After a readmission, the
+    /// stream repeats the outcomes of those that ended while the channel was stopped.
+    closure: ClosureState,
+    resolved_count: u64,
 }
 
 impl StreamTotals {
     /// Starts with the channel batches that this region has applied.
-    pub fn new(peer: RegionId, stream: Stream, view: &ChannelView) -> Self {
+    pub fn new(peer: RegionId, stream: Stream, view: &RegionView) -> Self {
+        let resolved_count = view.peers[peer.index()].resolved_count;
+        let view = &view.channels[peer.index()];
         let tallies = view.flows.iter().map(|(&currency, own)| {
             let count = own.credited.count + own.refused.count;
             let sent = Tally { count, amount: own.credited.amount + own.refused.amount };
@@ -59,6 +65,20 @@ impl StreamTotals {
             tallies: tallies.collect(),
             holds: HoldBatch::default(),
             next_hold_index: view.resolving_index,
+            closure: view.closure.clone(),
+            resolved_count,
+        }
+    }
+
+    /// Returns whether the initial totals have the hold `sequence` or a later one.
+    pub fn is_late(&self, sequence: u64) -> bool {
+        sequence < self.closure.get_cursor(self.resolved_count)
+    }
+
+    /// Moves past the hold batches before `resolving_index`, which the outbox may discard.
+    pub fn skip_resolved_batches(&mut self, resolving_index: u64) {
+        if self.next_hold_index < resolving_index {
+            (self.holds, self.next_hold_index) = (HoldBatch::default(), resolving_index);
         }
     }
 
@@ -103,8 +123,12 @@ impl StreamTotals {
         store: &impl GatewayStore,
     ) -> io::Result<()> {
         let get_end = |holds: &HoldBatch| holds.first_sequence + holds.transfers.len() as u64;
+        let is_open = |sequence: &u64| !self.closure.is_resolved(*sequence, self.resolved_count);
+        let Some(last_sequence) = channel_batch.get_sequences().rfind(is_open) else {
+            return Ok(());
+        };
         let mut next_holds = Vec::new();
-        while get_end(next_holds.last().unwrap_or(&self.holds)) < channel_batch.get_end() {
+        while get_end(next_holds.last().unwrap_or(&self.holds)) <= last_sequence {
             let index = self.next_hold_index + next_holds.len() as u64;
             let bytes = store.read_channel_batch(self.peer, Stream::Holds, index)?;
             next_holds.push(HoldBatch::decode(&bytes)?);
@@ -112,14 +136,17 @@ impl StreamTotals {
         let mut next_holds = next_holds.into_iter();
         let mut refusals = channel_batch.refusals.iter().peekable();
         for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
-            if sequence >= get_end(&self.holds) {
+            let is_refused = refusals.next_if(|refusal| refusal.offset == offset).is_some();
+            if !is_open(&sequence) {
+                continue;
+            }
+            while sequence >= get_end(&self.holds) {
                 self.holds = next_holds.next().ok_or(io::ErrorKind::NotFound)?;
                 self.next_hold_index += 1;
             }
             let index = sequence.checked_sub(self.holds.first_sequence);
             let transfer = index.and_then(|index| self.holds.transfers.get(index as usize));
             let transfer = transfer.ok_or(io::ErrorKind::NotFound)?;
-            let is_refused = refusals.next_if(|refusal| refusal.offset == offset).is_some();
             let tallies = self.tallies.entry(transfer.currency).or_default();
             tallies[usize::from(is_refused)].record(transfer.amount);
         }

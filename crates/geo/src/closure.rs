@@ -9,24 +9,29 @@
 //!
 //! Stopped regions record no heads of each other. So a destination that has refused transfers asks
 //! the source whether it has refunded them. `tests/models/closure.rs` checks the rules for holds.
+//!
+//! A hold that no answer decides ends by an operator's verdict, or after a readmission.
 
 mod checkpoints;
 mod endings;
 mod response;
+mod verdicts;
 
 use std::io;
 use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Command, Control, Cut, Genesis, HoldBatch, MAX_CHANNEL_BATCH_SIZE,
-    Now, PriorityClass, ProtocolVersion, RegionId, RequestKey, Signer, Stream, Transfer,
+    AlarmKind, CertifiedHead, Command, Control, Cut, Genesis, Head, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, Now, PriorityClass, ProtocolVersion, RegionId, RequestKey, Signer,
+    Stream, Transfer,
 };
 
 use self::checkpoints::CheckpointSearch;
 use self::endings::{Evidence, Verdict, pack_endings};
 use self::response::Claim;
 pub(crate) use self::response::{ClosureAnswer, ClosureQuery};
+use self::verdicts::VerdictProgress;
 use crate::message::Message;
 use crate::output::Outputs;
 use crate::{GatewayOutput, GatewayStore};
@@ -66,6 +71,7 @@ struct Exchange {
     /// The last cause that was logged for a hold that stays open.
     logged_cause: Option<&'static str>,
     search: CheckpointSearch,
+    verdict: VerdictProgress,
 }
 
 /// The inputs of one poll, for the channels with `peer`.
@@ -82,6 +88,11 @@ impl ChannelClosure {
     pub fn new(genesis: Arc<Genesis>, restore_height: u64) -> Self {
         let exchanges = genesis.region_ids().map(|_| Exchange::default()).collect();
         Self { genesis, activated_height: None, restore_height, exchanges }
+    }
+
+    /// Forgets the closure of the channels with `peer`, whose readmission was approved.
+    pub fn reset_exchange(&mut self, peer: RegionId) {
+        self.exchanges[peer.index()] = Exchange::default();
     }
 
     pub fn handle_query(&mut self, from: RegionId, query: ClosureQuery) {
@@ -118,7 +129,9 @@ impl ChannelClosure {
         let own_head = own_head.filter(|it| it.head.height() >= activated_height);
         for (peer, exchange) in self.genesis.region_ids().zip(&mut self.exchanges) {
             let context = Context { now, genesis: &self.genesis, view, store, signer, peer };
-            let final_head = own_head.filter(|it| it.head.find_final_count(peer).is_some());
+            let final_head = own_head
+                .filter(|it| it.head.find_final_count(peer).is_some())
+                .filter(|it| has_current_epochs(view, &it.head, peer));
             if let Some((keys, certified)) = exchange.queried_keys.take().zip(final_head)
                 && is_selected(view, peer, self.restore_height)
             {
@@ -127,6 +140,7 @@ impl ChannelClosure {
             }
             // Only a deposed leader finds a hold that it has not resolved discarded.
             ignore_error(exchange.poll_holds(&context, outputs), io::ErrorKind::NotFound)?;
+            exchange.poll_verdict(&context, outputs);
             exchange.answer_refund_query(&context, final_head, outputs);
             exchange.poll_refusals(&context, outputs);
         }
@@ -165,6 +179,12 @@ impl<S: GatewayStore> Context<'_, S> {
             PriorityClass::Bulk
         };
         outputs.send(self.peer, priority_class, &Message::ClosureAnswer(response.into()));
+    }
+
+    /// Returns the number of this region's holds that the peer has decided, if `response` is valid.
+    fn verify_response(&self, response: &ClosureAnswer) -> Option<u64> {
+        has_current_epochs(self.view, &response.certified.head, self.peer).then_some(())?;
+        response.verify(self.genesis, self.peer, self.view.membership.region)
     }
 
     /// Returns up to `max_count` holds in closed parcels, from `first_sequence` on.
@@ -221,13 +241,14 @@ impl Exchange {
         checkpointed_count: Option<u64>,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let (&Context { genesis, view, peer, .. }, first_sequence) = (context, self.judged_count);
-        let final_count = response.verify(genesis, peer, view.membership.region);
+        let (&Context { view, peer, .. }, first_sequence) = (context, self.judged_count);
+        let final_count = context.verify_response(response);
         let (Some(final_count), Claim::Undecided(undecided)) = (final_count, &response.claim)
         else {
             self.log_cause(peer, first_sequence, "the final head does not verify");
             return Ok(());
         };
+        self.verdict.record_answer(context.now.monotonic_ms());
         let (head, events) = (
             &response.certified.head,
             response.decisions.as_ref().map_or(&[][..], |it| &it.events),
@@ -284,7 +305,7 @@ impl Exchange {
 
     /// Asks whether the peer has refunded what this region refused, until that is recorded.
     fn poll_refusals(&mut self, context: &Context<impl GatewayStore>, outputs: &mut Outputs) {
-        let &Context { now, genesis, view, peer, .. } = context;
+        let &Context { now, view, peer, .. } = context;
         let (response, channel) = (self.refund_answer.take(), &view.channels[peer.index()]);
         if !is_closable(view, peer)
             || channel.closure.has_peer_closed
@@ -292,8 +313,7 @@ impl Exchange {
         {
             return;
         }
-        let region = view.membership.region;
-        if let Some(response) = response.filter(|it| it.verify(genesis, peer, region).is_some()) {
+        if let Some(response) = response.filter(|it| context.verify_response(it).is_some()) {
             outputs.propose_control(Control::RecordFinalHead(response.certified));
         } else if now.monotonic_ms() >= self.next_refund_query_ms {
             self.next_refund_query_ms = now.monotonic_ms() + QUERY_INTERVAL_MS;
@@ -308,6 +328,14 @@ impl Exchange {
 
 fn ignore_error(result: io::Result<()>, kind: io::ErrorKind) -> io::Result<()> {
     result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
+}
+
+/// A head is final only until the next readmission of this region or of `peer`.
+fn has_current_epochs(view: &RegionView, head: &Head, peer: RegionId) -> bool {
+    [view.membership.region, peer].into_iter().all(|region| {
+        let epoch = head.find_epoch_start(region).map_or(0, |start| start.epoch);
+        epoch >= view.administration.readmissions.get_epoch(region)
+    })
 }
 
 fn has_alarm(view: &RegionView, region: RegionId) -> bool {

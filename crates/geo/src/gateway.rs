@@ -137,6 +137,7 @@ impl<S: GatewayStore> Gateway<S> {
             if self.heads.start_approved_epoch(&view, id) {
                 tracing::warn!(region = %id, "closed the channels until the region's next epoch");
                 peer.start_epoch(&view);
+                self.closure.reset_exchange(id);
                 self.outputs.push(GatewayOutput::DiscardDeliveries(id));
             }
         }

@@ -9,6 +9,7 @@ mod cancellations;
 mod chain;
 mod channels;
 mod checkpoints;
+mod closure;
 mod local_writes;
 mod members;
 mod readmission;
@@ -24,6 +25,7 @@ use zledger_types::{Checkpoint, Genesis, Hash, Membership, RegionId, Request, Re
 
 use self::chain::Chain;
 use self::channels::Channel;
+use self::closure::RolledBackChain;
 pub(crate) use self::local_writes::LocalWrites;
 pub(crate) use self::readmission::RegionBackup;
 use self::readmission::{LostHistory, Rebuild};
@@ -125,6 +127,9 @@ pub(crate) struct Checker {
     lost_histories: Vec<LostHistory>,
     /// Present while the model executes rebuild blocks.
     rebuild: Option<Rebuild>,
+    rolled_back: Option<RolledBackChain>,
+    /// Each region and epoch in which it was rolled back.
+    rolled_back_epochs: Vec<(RegionId, u32)>,
     coverage: Coverage,
 }
 
@@ -143,6 +148,8 @@ impl Checker {
             remote_checkpoints: vec![0; region_count],
             lost_histories: Vec::new(),
             rebuild: None,
+            rolled_back: None,
+            rolled_back_epochs: Vec::new(),
             genesis,
             coverage,
         }
@@ -182,6 +189,7 @@ impl Checker {
     /// Checks the reply to `operation`.
     pub fn check_reply(&mut self, at: Invocation, operation: &Operation, reply: &Reply) -> Verdict {
         match (operation, reply) {
+            _ if self.is_rolled_back(at.region) => Ok(()),
             (Operation::Submit(requests, _), Reply::Acknowledgement(acknowledgement)) => {
                 self.check_acknowledgement(at, requests, acknowledgement)
             }

@@ -15,6 +15,7 @@ mod cancellations;
 mod check;
 mod client;
 mod clocks;
+mod closure;
 mod coverage;
 mod disk;
 mod disk_faults;

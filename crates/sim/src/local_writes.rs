@@ -1,7 +1,7 @@
 //! The last phase of some runs: a region with an alarm about its own history resumes local writes,
 //! and must stop them again after a power loss, before any request.
 //!
-//! The model has no stopped channels. So the region is isolated first, and has no open hold.
+//! The model lacks the closure by a region with an alarm about itself. So the region is isolated first, and has no open hold.
 
 use zledger_consensus::RecoveryState;
 use zledger_replica::ConsensusInput;

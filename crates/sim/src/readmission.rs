@@ -17,6 +17,7 @@ use zledger_types::{
 
 use crate::check::{RegionBackup, Verdict, fail};
 use crate::client::Operation;
+use crate::closure::RolledBackRegion;
 use crate::coverage::Counter;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, START_UNIX_MS, World};
@@ -35,6 +36,7 @@ pub(crate) enum Readmission {
     #[default]
     Idle,
     Running(Box<PlannedLoss>),
+    RolledBack(Box<RolledBackRegion>),
     Lost(Box<LostRegion>),
 }
 
@@ -84,6 +86,10 @@ impl World {
                     Readmission::Idle
                 }
             },
+            Readmission::RolledBack(rollback) => match self.continue_rollback(&rollback) {
+                true => Readmission::RolledBack(rollback),
+                false => Readmission::Lost(Box::new(self.request_readmission(rollback.backup))),
+            },
             _ if !self.is_safety_phase() => return Ok(()),
             Readmission::Idle => Readmission::Running(Box::new(self.draw_loss())),
             Readmission::Running(loss) => self.try_lose_region(loss),
@@ -98,7 +104,7 @@ impl World {
             self.schedule_event(self.now_us, Event::Start(address));
         }
         self.wait_until("the lost region is rebuilt", |world| {
-            !matches!(world.readmission, Readmission::Lost(_))
+            !matches!(world.readmission, Readmission::RolledBack(_) | Readmission::Lost(_))
         })
     }
 
@@ -122,14 +128,14 @@ impl World {
             deadline_us += self.random.choose_item(&[0, DRAIN_TIMEOUT_US, DRAIN_TIMEOUT_US]);
         }
         let backup_probability = self.random.choose_item(&[0.0, 0.01, 0.05]);
-        let needs_one_way_cut = self.random.draw_bool(0.4);
+        let needs_one_way_cut = self.random.draw_bool(0.4) || self.has_rollbacks();
         PlannedLoss { region, backup: None, backup_probability, deadline_us, needs_one_way_cut }
     }
 
     fn try_lose_region(&mut self, mut loss: Box<PlannedLoss>) -> Readmission {
         let region = loss.region;
         let is_usable = loss.backup.as_ref().is_some_and(|backup| self.checker.can_readmit(backup));
-        if !is_usable || self.random.draw_bool(loss.backup_probability) {
+        if !is_usable || self.random.draw_bool(loss.backup_probability) && !self.has_rollbacks() {
             loss.backup = self.checker.create_backup(region);
             return Readmission::Running(loss);
         }
@@ -140,9 +146,18 @@ impl World {
         if self.now_us < loss.deadline_us && !(is_draining && self.random.draw_bool(0.05)) {
             return Readmission::Running(loss);
         }
+        let can_roll_back = loss.backup.as_ref().is_some_and(|it| self.checker.can_roll_back(it));
+        if self.has_rollbacks() && !can_roll_back {
+            return Readmission::Running(loss);
+        }
         if std::mem::take(&mut loss.needs_one_way_cut) {
-            loss.deadline_us = self.scenario.safety_end_us.min(self.now_us + ONE_WAY_CUT_US);
-            for peer in self.genesis.region_ids() {
+            // One peer alone then learns of credits only through the others, and must skip them.
+            let (peers, duration_us) = match self.has_rollbacks() {
+                true => (vec![self.draw_other_region(region)], 3 * ONE_WAY_CUT_US),
+                false => (self.genesis.region_ids().collect(), ONE_WAY_CUT_US),
+            };
+            loss.deadline_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
+            for peer in peers {
                 self.cut_link(region, peer, true, loss.deadline_us);
             }
             return Readmission::Running(loss);
@@ -151,7 +166,10 @@ impl World {
         self.coverage.count_if(is_draining, Counter::RegionLostInDrain);
         self.erase_disks(region);
         let backup = loss.backup.expect("the backup is usable");
-        Readmission::Lost(Box::new(self.request_readmission(region, backup)))
+        match self.has_rollbacks() {
+            true => Readmission::RolledBack(Box::new(self.restore_with_rollback(backup))),
+            false => Readmission::Lost(Box::new(self.request_readmission(backup))),
+        }
     }
 
     /// Returns whether a link from or to `region` is reconciling a backlog.
@@ -165,7 +183,8 @@ impl World {
         })
     }
 
-    fn request_readmission(&mut self, region: RegionId, backup: RegionBackup) -> LostRegion {
+    fn request_readmission(&mut self, backup: RegionBackup) -> LostRegion {
+        let region = backup.region;
         let (mut ledger, mut outbox) =
             (Ledger::new(self.genesis.clone(), region), MemoryOutbox::default());
         for entry in backup.get_entries() {

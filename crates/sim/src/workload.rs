@@ -113,7 +113,8 @@ impl World {
                 address = self.random.choose_item(&voters);
             }
         }
-        let Some(process) = &mut self.machines[address].process else {
+        let is_deferred = self.is_job_deferred(&job);
+        let Some(process) = self.machines[address].process.as_mut().filter(|_| !is_deferred) else {
             return self.retry_job(job);
         };
         let invocation = self.checker.record_invocation(job.region, &job.operation);

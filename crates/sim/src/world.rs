@@ -315,6 +315,8 @@ impl World {
         let sync_count = self.coverage.get_count(Counter::FileSync) - previous_sync_count;
         if thread == Thread::Actor(ActorKind::Gateway)
             && machine.outbox_wait_count.load(Ordering::Relaxed) > 0
+ // The closure of a stopped channel uses `read_channel_batch_blocking`.
+ && !self.checker.may_close_channel(address.region)
         {
             fail!(Stability, "the gateway of replica {address} waited for a read of the outbox");
         }

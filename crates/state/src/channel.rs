@@ -6,6 +6,7 @@
 mod audit_state;
 mod cancellation;
 mod invariants;
+mod open_holds;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -178,16 +179,22 @@ impl Channel {
         Ok(sequence)
     }
 
-    /// Credits or refuses each transfer of the peer's `channel_batch`.
+    /// Credits or refuses each transfer of the peer's `channel_batch`. It refuses all below
+    /// `refused_count`.
     pub fn deliver_holds(
         &mut self,
         channel_batch: &HoldBatch,
-        time_ms: u64,
+        (time_ms, refused_count): (u64, u64),
         balances: &mut Balances,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
-        let get_cancellation = |offset: u32| channel_batch.mask.as_ref()?.get_reason(offset.into());
-        self.decide_holds(channel_batch, time_ms, get_cancellation, balances, outbox)
+        let abandoned_count = refused_count.saturating_sub(channel_batch.first_sequence);
+        let get_refusal = |offset: u32| {
+            let cancellation =
+                channel_batch.mask.as_ref().and_then(|it| it.get_reason(offset.into()));
+            cancellation.or((u64::from(offset) < abandoned_count).then_some(Reason::ChannelStopped))
+        };
+        self.decide_holds(channel_batch, time_ms, get_refusal, balances, outbox)
     }
 
     /// Like [`Self::deliver_holds`]. It refuses each offset for which `get_refusal` has a reason.
@@ -245,6 +252,7 @@ impl Channel {
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
         let is_next = channel_batch.first_sequence == self.view.resolved_count
+            && self.closure.skipped.is_empty()
             && self.is_covered(
                 |peer| peer.decided_count,
                 channel_batch.first_sequence,
@@ -366,14 +374,20 @@ impl Channel {
             }
         }
         self.load_resolving(outbox)?;
-        let oldest = self.resolving.as_ref().unwrap_or(&self.open_holds);
-        let index = (self.view.resolved_count - oldest.first_sequence) as usize;
-        self.view.oldest_held_time_ms =
-            (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
-        let first_sequence = oldest.first_sequence;
+        let first_sequence = self.update_oldest_hold();
         let result = self.complete_resolution(refunded, skips);
         self.unsent.clear_masks_before(first_sequence);
         Ok(result)
+    }
+
+    /// Takes the time of the oldest unresolved hold from its channel batch, which must be loaded.
+    /// Returns the first sequence number of that batch.
+    fn update_oldest_hold(&mut self) -> u64 {
+        let oldest = self.resolving.as_ref().unwrap_or(&self.open_holds);
+        let index = (self.get_resolved_prefix() - oldest.first_sequence) as usize;
+        self.view.oldest_held_time_ms =
+            (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
+        oldest.first_sequence
     }
 
     fn complete_resolution(&mut self, refunded: Vec<Transfer>, skips: Vec<u32>) -> CommandResult {

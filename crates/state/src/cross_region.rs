@@ -5,10 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
-use zledger_types::view::{ClosureState, GlobalState};
+use zledger_types::view::GlobalState;
 use zledger_types::{
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, Head,
-    Membership, ProtocolVersion, Reason, RegionId,
+    Membership, ProtocolVersion, RegionId,
 };
 
 use crate::channel::Channel;
@@ -64,22 +64,6 @@ impl CrossRegionState {
         let count =
             head.find_final_count(self.region).filter(|_| self.is_channel_final(head.region));
         self.get_channel(head.region).zip(count)
-    }
-
-    /// Ends the deliveries from `peer` until a head of `epoch` becomes the recorded head, unless
-    /// that epoch is already recorded. It fails after diverged checkpoints, whose chains have no
-    /// common head of the faulty region, and once the channel has a [`ClosureState`], whose endings
-    /// are in no outcome stream.
-    pub fn close_channel(&mut self, peer: RegionId, epoch: u32) -> Result<(), Reason> {
-        let has_diverged = self.global.base.number > 0;
-        let is_new = epoch > self.administration.readmissions.get_epoch(peer);
-        let channel = self.get_channel(peer).filter(|_| !has_diverged);
-        let channel = channel.filter(|channel| channel.closure == ClosureState::default());
-        let view = &mut channel.ok_or(Reason::InvalidCommand)?.view;
-        if is_new {
-            (view.recorded_head, view.alarm) = (None, None);
-        }
-        Ok(())
     }
 
     /// Returns whether holds that are not in their tree can be cancelled. A region that has lost or
@@ -160,6 +144,7 @@ impl CrossRegionState {
             }
             // The ledger executes these, because they need the outbox or the height.
             Control::Rebuild(_) | Control::AdoptReadmission(_) => return None,
+            Control::CiteVerdict(_) => return None,
         }
         Some(())
     }
@@ -171,7 +156,10 @@ impl CrossRegionState {
     ) -> Option<()> {
         let epoch = self.administration.readmissions.get_epoch(head.head.region);
         (head.head.get_epoch() == epoch).then_some(())?;
-        let recorded_head = &mut self.get_channel(head.head.region)?.view.recorded_head;
+        if self.get_channel(head.head.region)?.view.recorded_head.is_none() && epoch > 0 {
+            self.reopen_channel(&head.head);
+        }
+        let recorded_head = &mut self.channels[head.head.region.index()].view.recorded_head;
         if recorded_head
             .as_ref()
             .is_none_or(|recorded_head| recorded_head.head.height() < head.head.height())

@@ -263,10 +263,9 @@ impl Ledger {
             time_ms: self.chain.get_unix_ms(),
         };
         // Any step can reject the command. At most one, after the first, changes the state itself.
-        let administration = apply_command(&self.cross_region.administration, context, request)?;
-        if let zledger_types::AdminAction::ApproveReadmission(approved) = &request.action {
-            self.cross_region.close_channel(approved.region, approved.epoch)?;
-        }
+        let mut administration =
+            apply_command(&self.cross_region.administration, context, request)?;
+        self.cross_region.apply_channel_action(&mut administration, request, context.height)?;
         let membership = Arc::make_mut(&mut self.cross_region.membership);
         execute_member_action(membership, &request.action, context.height)?;
         self.balances.suspended_banks.clone_from(&administration.suspended_banks);
@@ -359,6 +358,12 @@ impl Ledger {
             Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
             Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),
+            Command::DeliverLateOutcomes(peer, index, channel_batch) => {
+                Some(self.deliver_late_outcomes(*peer, (*index, channel_batch), outbox))
+            }
+            &Command::ApplyVerdict(peer, end_sequence) => {
+                Some(self.apply_verdict(peer, end_sequence, outbox))
+            }
         };
         result.unwrap_or(Ok(CommandResult::Ignored))
     }
@@ -376,8 +381,10 @@ impl Ledger {
         if self.cross_region.administration.readmissions.dictated_outcomes.is_some() {
             return Some(self.deliver_dictated_holds(source, holds, outbox));
         }
+        let refused_counts = &self.cross_region.administration.readmissions.refused_counts;
+        let limits = (self.chain.get_unix_ms(), *refused_counts.get(&source).unwrap_or(&0));
         let channel = self.cross_region.get_channel(source)?;
-        Some(channel.deliver_holds(holds, self.chain.get_unix_ms(), &mut self.balances, outbox))
+        Some(channel.deliver_holds(holds, limits, &mut self.balances, outbox))
     }
 
     fn add_signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {

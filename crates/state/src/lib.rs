@@ -26,6 +26,7 @@ mod results;
 mod root;
 pub mod rules;
 mod snapshot;
+mod stopped_channels;
 mod unsent;
 
 pub use accounts::FrozenAccounts;
@@ -34,6 +35,6 @@ pub use fingerprint::TreeHeads;
 pub use ledger::{Execution, Ledger, SigningPoint};
 pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
 pub use prepared::PreparedBlock;
-pub use results::{BlockResults, CommandResult};
+pub use results::{BlockResults, CommandResult, ResolvedRun};
 pub use root::encode_installed_accounts;
 pub use snapshot::Snapshot;

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    Administration, Adoption, ChannelSummary, Currency, HoldBatch, ProtocolVersion, RebuildStep,
-    RegionId, Totals, TreeHead,
+    Administration, Adoption, ChannelSummary, Currency, HoldBatch, LedgerTime, ProtocolVersion,
+    RebuildStep, RegionId, Totals, TreeHead,
 };
 
 use crate::rules::{AdminContext, apply_rebuild_step, record_adoption};
@@ -35,7 +35,7 @@ impl Ledger {
         let mut administration = Administration::clone(&self.cross_region.administration);
         (administration.protocol_version >= ProtocolVersion::V4).then_some(())?;
         record_adoption(&mut administration.readmissions, context, adoption).ok()?;
-        self.cross_region.close_channel(adoption.start.region, adoption.start.epoch).ok()?;
+        self.cross_region.close_channel(&mut administration, adoption.start.region).ok()?;
         self.cross_region.administration = Arc::new(administration);
         Some(())
     }
@@ -55,7 +55,10 @@ impl Ledger {
         let has_other_base =
             matches!(step, RebuildStep::Begin(request, _) if request.base != self.get_block_tree());
         let administration = Arc::make_mut(&mut self.cross_region.administration);
+        let is_last_reset = *step == RebuildStep::ResetTime
+            && administration.time_epoch >= LedgerTime::MAX_REGION_EPOCH;
         if has_other_base
+            || is_last_reset
             || administration.protocol_version < ProtocolVersion::V4
             || apply_rebuild_step(&mut administration.readmissions, context, step).is_none()
         {
@@ -65,8 +68,11 @@ impl Ledger {
         match step {
             RebuildStep::Begin(..) => {
                 administration.has_resumed_local_writes = false;
-                channels[region.index()].view.alarm = None;
+                if channels[region.index()].view.alarm.take().is_some() {
+                    administration.debited_banks.retain(|_, banks| !banks.is_empty());
+                }
             }
+            RebuildStep::ResetTime => administration.time_epoch += 1,
             RebuildStep::CloseChannelBatch(peer, stream) => {
                 channels[peer.index()].close_channel_batch(*stream, outbox)?;
             }

@@ -36,12 +36,32 @@ pub enum CommandResult {
     ResolvedWithSkips(Vec<Transfer>, Vec<u32>),
     /// Whether each hold expired.
     Expired(Vec<bool>),
+    /// These runs of holds ended. The holds between them had ended before.
+    ResolvedRuns(Vec<ResolvedRun>),
+}
+
+/// Consecutive holds that ended after the closure of their channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolvedRun {
+    /// Their outcomes.
+    pub outcomes: OutcomeBatch,
+    /// The transfers that were refunded.
+    pub refunded: Vec<Transfer>,
+    /// The offsets of the cancelled holds.
+    pub skips: Vec<u32>,
+    /// Whether a later hold had ended before them.
+    pub was_skipped: bool,
 }
 
 impl CommandResult {
     /// Returns whether outcomes were delivered.
     pub fn is_resolution(&self) -> bool {
-        self.get_resolution().is_some()
+        self.get_resolution().is_some() || matches!(self, Self::ResolvedRuns(_))
+    }
+
+    /// Returns the runs of a [`Self::ResolvedRuns`], and none for any other result.
+    pub fn get_runs(&self) -> &[ResolvedRun] {
+        if let Self::ResolvedRuns(runs) = self { runs } else { &[] }
     }
 
     /// Returns the refunded transfers and the offsets of cancelled holds, if outcomes were delivered.
@@ -204,6 +224,17 @@ pub(crate) fn visit_command_events<'a>(
         {
             visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
             visit_resolutions(certified.head.region, channel_batch, refunded, skips, visit);
+        }
+        (
+            &(Command::DeliverLateOutcomes(peer, ..) | Command::ApplyVerdict(peer, _)),
+            CommandResult::ResolvedRuns(runs),
+        ) => {
+            if matches!(pair.0, Command::ApplyVerdict(..)) {
+                visit(Event::Control(Cow::Owned(Control::CiteVerdict(peer))));
+            }
+            for run in runs {
+                visit_resolutions(peer, &run.outcomes, &run.refunded, &run.skips, visit);
+            }
         }
         (Command::Control(control), CommandResult::Applied) => {
             visit(Event::Control(Cow::Borrowed(control)));

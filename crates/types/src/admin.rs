@@ -106,6 +106,9 @@ pub enum AdminAction {
         /// How they were covered.
         justification: String,
     },
+    /// Records how the open holds of a stopped channel end, where no evidence decides them. The
+    /// leader then proposes [`Command::ApplyVerdict`](crate::Command::ApplyVerdict).
+    DecideHolds(crate::ChannelVerdict),
 }
 
 impl AdminAction {
@@ -129,6 +132,7 @@ impl AdminAction {
             Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
             Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V4,
             Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
+            Self::DecideHolds(_) => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -162,6 +166,7 @@ impl AdminAction {
             Self::SetDetour { .. } => "set_detour",
             Self::ApproveReadmission(_) => "approve_readmission",
             Self::ClearShortfalls { .. } => "clear_shortfalls",
+            Self::DecideHolds(_) => "decide_holds",
             Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
             Self::SetSuspension { .. } => "resume_bank",
             Self::ResumeLocalWrites => "resume_local_writes",

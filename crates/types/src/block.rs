@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag, append_encoding, deliveries};
 use crate::{
-    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, NumberedHold, OutcomeBatch,
-    PackedHolds, ProtocolVersion, RegionId, ReleasePlan, Request, TreeHead,
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, MAX_CHANNEL_BATCH_SIZE,
+    NumberedHold, OutcomeBatch, PackedHolds, ProtocolVersion, RegionId, ReleasePlan, Request,
+    TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -65,7 +66,7 @@ pub enum Command {
     Control(Control),
     /// Releases or refunds the next holds of a stopped channel, by the destination's
     /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream. It follows
-    /// the given number of holds, which stay open for good.
+    /// the given number of holds, which stay open.
     DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeBatch, u64),
     /// Refunds each of these holds whose deadline has passed, if it never left the region.
     ExpireHolds(Vec<NumberedHold>),
@@ -73,6 +74,12 @@ pub enum Command {
     DeliverPackedHolds(RegionId, Box<PackedHolds>),
     /// Like `DeliverOutcomes`, with what execution would otherwise read from the outbox.
     DeliverPlannedOutcomes(RegionId, OutcomeBatch, Box<ReleasePlan>),
+    /// Like `DeliverOutcomes`, for the channel batch at this index of a readmitted region's stream.
+    /// It passes over the holds that have ended while the channel was stopped.
+    DeliverLateOutcomes(RegionId, u64, OutcomeBatch),
+    /// Ends the oldest open holds for the region, below this sequence number, by the recorded
+    /// verdict. It covers at most [`MAX_CHANNEL_BATCH_SIZE`] sequence numbers.
+    ApplyVerdict(RegionId, u64),
 }
 
 impl Command {
@@ -90,6 +97,7 @@ impl Command {
     pub fn get_outcomes(&self) -> Option<(RegionId, &OutcomeBatch)> {
         match self {
             Self::DeliverOutcomes(peer, outcomes)
+            | Self::DeliverLateOutcomes(peer, _, outcomes)
             | Self::DeliverPlannedOutcomes(peer, outcomes, _) => Some((*peer, outcomes)),
             _ => None,
         }
@@ -113,7 +121,9 @@ impl Command {
             }
             Self::ExpireHolds(_)
             | Self::DeliverPackedHolds(..)
-            | Self::DeliverPlannedOutcomes(..) => ProtocolVersion::V4,
+            | Self::DeliverPlannedOutcomes(..)
+            | Self::DeliverLateOutcomes(..)
+            | Self::ApplyVerdict(..) => ProtocolVersion::V4,
         }
     }
 
@@ -124,7 +134,9 @@ impl Command {
             Self::DeliverPackedHolds(_, packed) => packed.get_holds().transfers.len(),
             Self::DeliverOutcomes(_, channel_batch)
             | Self::DeliverPlannedOutcomes(_, channel_batch, _)
+            | Self::DeliverLateOutcomes(_, _, channel_batch)
             | Self::DeliverFinalOutcomes(_, channel_batch, _) => channel_batch.count as usize,
+            Self::ApplyVerdict(..) => MAX_CHANNEL_BATCH_SIZE,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
             Self::ExpireHolds(holds) => holds.len(),
@@ -200,6 +212,8 @@ pub enum Control {
     RecordDebitedBanks(RegionId, Vec<crate::BankId>),
     /// Sets [`Administration::head_secret`](crate::Administration::head_secret), unless it is set.
     SetHeadSecret(Hash),
+    /// The first event of a [`Command::ApplyVerdict`]. As a command, it is ignored.
+    CiteVerdict(RegionId),
 }
 
 impl Control {
@@ -226,6 +240,7 @@ impl Control {
             Self::CountDownDrainLimits(_)
             | Self::RecordDebitedBanks(..)
             | Self::StopLocalWrites
+            | Self::CiteVerdict(_)
             | Self::SetHeadSecret(_) => ProtocolVersion::V4,
             Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }

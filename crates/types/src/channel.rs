@@ -184,6 +184,22 @@ impl OutcomeBatch {
         self.first_sequence.saturating_add(self.count.into())
     }
 
+    /// Returns the sequence numbers of the holds.
+    pub fn get_sequences(&self) -> Range<u64> {
+        self.first_sequence..self.get_end()
+    }
+
+    /// Returns the outcomes of `sequences`, which must be among the batch's.
+    pub fn slice(&self, sequences: Range<u64>) -> Self {
+        let [start, end] = [sequences.start, sequences.end]
+            .map(|sequence| (sequence - self.first_sequence) as u32);
+        let refusals =
+            self.refusals.iter().filter(|refusal| (start..end).contains(&refusal.offset));
+        let refusals =
+            refusals.map(|&refusal| Refusal { offset: refusal.offset - start, ..refusal });
+        Self { first_sequence: sequences.start, count: end - start, refusals: refusals.collect() }
+    }
+
     /// Returns the reason why the hold `sequence` was refused, if the channel batch lists one.
     pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
         let offset = sequence.checked_sub(self.first_sequence)?;

@@ -118,6 +118,8 @@ impl Cut {
     ///
     /// If two regions consumed different forks of a third, no head of the third is consistent with
     /// both. So a cut that fails is checked again without the regions that a majority has stopped.
+    /// That includes one whose readmission is pending, since its peers may have ended holds that
+    /// its old head has not decided.
     pub fn reconcile(&self) -> Result<Reconciliation, CutError> {
         if let Some(concealed) = self.iter().find(|certified| certified.head.is_concealed()) {
             return Err(CutError::Concealed { region: concealed.head.region });
@@ -138,12 +140,17 @@ impl Cut {
             .map(drop)
     }
 
-    /// Returns the regions about which a majority of all regions has recorded an alarm.
+    /// Returns the regions about which a majority of all regions has recorded an alarm, or an epoch
+    /// above that of the region's head.
     pub fn list_stopped_regions(&self) -> Vec<RegionId> {
         let is_stopped = |region: &RegionId| {
-            let sides =
-                self.iter().filter_map(|certified| certified.head.channels.get(region.index()));
-            2 * sides.filter(|side| side.is_stopped).count() > self.0.len()
+            let epoch = self.get_head(*region).map_or(0, Head::get_epoch);
+            let has_stopped = |head: &&Head| {
+                head.channels.get(region.index()).is_some_and(|side| side.is_stopped)
+                    || head.find_epoch_start(*region).is_some_and(|start| start.epoch > epoch)
+            };
+            let heads = self.iter().map(|certified| &certified.head);
+            2 * heads.filter(has_stopped).count() > self.0.len()
         };
         self.list_regions().filter(is_stopped).collect()
     }

@@ -54,6 +54,7 @@ pub mod service;
 mod signing;
 mod state_root;
 mod time;
+mod verdict;
 mod version;
 pub mod view;
 
@@ -116,9 +117,9 @@ pub use payment_key::{
 pub use performance::{SyncStatus, WriteCounts, WriteStatus};
 pub use proof::{EarlierCheckpoint, EventProof, EventRangeProof, OutcomeProof, TransferProof};
 pub use readmission::{
-    Adoption, EpochStart, HoldDecision, HoldVerdict, LostWrite, MAX_JUSTIFICATION_BYTES,
-    ReadmissionRecord, ReadmissionRequest, ReadmissionSummary, Readmissions, RebuildStep,
-    Shortfall, is_approval_majority, is_valid_justification,
+    Adoption, EpochStart, HoldDecision, HoldVerdict, LateEnding, LostWrite,
+    MAX_JUSTIFICATION_BYTES, ReadmissionRecord, ReadmissionRequest, ReadmissionSummary,
+    Readmissions, RebuildStep, Shortfall, is_approval_majority, is_valid_justification,
 };
 pub use receipt::{Receipt, ReceiptError};
 pub use reference::{MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
@@ -136,5 +137,6 @@ pub use state_root::{
     IdFingerprint, IdLink, StateRoot,
 };
 pub use time::{CLOCK_TOLERANCE_MS, LedgerTime, Now, TimeBounds, get_unix_ms};
+pub use verdict::{ChannelVerdict, HoldEnding, VerdictRecord};
 pub use version::ProtocolVersion;
 pub use zledger_merkle::{Hash, TreeHead};

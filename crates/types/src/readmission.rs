@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, CertifiedHead, CredentialId, Currency, OutcomeBatch, RegionId, Stream, Tally, Transfer,
-    TreeHead,
+    TreeHead, VerdictRecord,
 };
 
 /// The largest length of an attestation or a justification in bytes.
@@ -56,6 +56,9 @@ pub struct ReadmissionRecord {
     pub start_height: u64,
     /// The decisions on indeterminate holds. An approval has none.
     pub decisions: Vec<HoldDecision>,
+    /// Whether this is an approval that removed an alarm, under which either region may have ended
+    /// holds outside the outcome streams.
+    pub has_resolved_alarm: bool,
 }
 
 impl ReadmissionRecord {
@@ -152,6 +155,20 @@ pub enum RebuildStep {
     Complete(Vec<u64>),
     /// Lists writes that are lost. It changes no state.
     RecordLostWrites(Vec<LostWrite>),
+    /// Sets the region's entry in [`Readmissions::abandoned_counts`].
+    AbandonHolds(RegionId, u64),
+    /// Repeats a lost [`AdminAction::ResetTime`](crate::AdminAction::ResetTime), so that a later
+    /// hold can have an earlier time.
+    ResetTime,
+}
+
+/// Consecutive holds that a closure had skipped, and that one block has ended since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateEnding {
+    /// Their sequence numbers.
+    pub sequences: Range<u64>,
+    /// The block.
+    pub height: u64,
 }
 
 /// The part of the [`Administration`](crate::Administration) that concerns readmissions.
@@ -167,6 +184,15 @@ pub struct Readmissions {
     pub is_rebuilding: bool,
     /// See [`RebuildStep::DictateOutcomes`].
     pub dictated_outcomes: Option<OutcomeBatch>,
+    /// By destination: it must refuse each hold below this that it has not decided, because a lost
+    /// chain of this region may have refunded it after an alarm.
+    pub abandoned_counts: BTreeMap<RegionId, u64>,
+    /// By source: the same count in the first head of its current epoch.
+    pub refused_counts: BTreeMap<RegionId, u64>,
+    /// In the order of the chain.
+    pub verdicts: Vec<VerdictRecord>,
+    /// By destination, in increasing order of sequence numbers.
+    pub late_endings: BTreeMap<RegionId, Arc<Vec<LateEnding>>>,
 }
 
 impl Readmissions {
@@ -178,6 +204,43 @@ impl Readmissions {
     /// Returns the only epoch of `region` whose heads can become recorded heads.
     pub fn get_epoch(&self, region: RegionId) -> u32 {
         self.find_latest(region).map_or(0, |record| record.request.epoch)
+    }
+
+    /// Returns the last epoch of `region` whose approval resolved an alarm, or 0.
+    pub fn find_last_alarm_epoch(&self, region: RegionId) -> u32 {
+        let mut records = self.records.iter().filter(|record| record.has_resolved_alarm);
+        records.rfind(|record| record.request.region == region).map_or(0, |it| it.request.epoch)
+    }
+
+    /// Returns the last verdict on the holds from `source`, which is this region, to `destination`,
+    /// unless a readmission of either has followed it.
+    pub fn find_verdict(&self, source: RegionId, destination: RegionId) -> Option<&VerdictRecord> {
+        let last = self.verdicts.iter().rfind(|it| it.verdict.destination == destination)?;
+        let mut records = [source, destination].into_iter().filter_map(|it| self.find_latest(it));
+        records.all(|record| record.height < last.height).then_some(last)
+    }
+
+    /// Returns the late endings of the holds for `destination`.
+    pub fn get_late_endings(&self, destination: RegionId) -> &[LateEnding] {
+        self.late_endings.get(&destination).map_or(&[], |endings| endings)
+    }
+
+    /// Returns the block that ended the hold `sequence` for `destination`, if it had been skipped.
+    pub fn find_late_height(&self, destination: RegionId, sequence: u64) -> Option<u64> {
+        let endings = self.get_late_endings(destination);
+        let ending = endings.get(endings.partition_point(|it| it.sequences.end <= sequence))?;
+        ending.sequences.contains(&sequence).then_some(ending.height)
+    }
+
+    /// Appends `sequences`, which are above all earlier ones for `destination`.
+    pub fn add_late_ending(&mut self, destination: RegionId, sequences: Range<u64>, height: u64) {
+        let endings = Arc::make_mut(self.late_endings.entry(destination).or_default());
+        match endings.last_mut() {
+            Some(last) if (last.sequences.end, last.height) == (sequences.start, height) => {
+                last.sequences.end = sequences.end;
+            }
+            _ => endings.push(LateEnding { sequences, height }),
+        }
     }
 
     /// Returns whether a head of this region at `height` can only be one of a lost block.
@@ -194,8 +257,11 @@ impl Readmissions {
             EpochStart { region, epoch, base, start_height: record.start_height }
         });
         (!self.records.is_empty()).then(|| {
-            let shortfalls = self.shortfall_totals.clone();
-            Box::new(ReadmissionSummary { epochs: epochs.collect(), shortfalls })
+            Box::new(ReadmissionSummary {
+                epochs: epochs.collect(),
+                shortfalls: self.shortfall_totals.clone(),
+                abandoned_counts: self.abandoned_counts.clone(),
+            })
         })
     }
 }
@@ -207,6 +273,8 @@ pub struct ReadmissionSummary {
     pub epochs: Vec<EpochStart>,
     /// The part of the region's net issuance that is a [`Shortfall`].
     pub shortfalls: BTreeMap<Currency, Tally>,
+    /// See [`Readmissions::abandoned_counts`].
+    pub abandoned_counts: BTreeMap<RegionId, u64>,
 }
 
 /// The public part of a [`ReadmissionRecord`].

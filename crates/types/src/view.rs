@@ -75,6 +75,24 @@ impl RegionView {
         self.channels[destination.index()].closure.is_resolved(sequence, resolved_count)
     }
 
+    /// Returns whether the hold `sequence` for `destination` had been skipped, and was still open
+    /// after the block at `height`.
+    pub fn is_skipped_at(&self, destination: RegionId, sequence: u64, height: u64) -> bool {
+        let late_height = self.administration.readmissions.find_late_height(destination, sequence);
+        late_height.is_some_and(|late_height| late_height > height)
+            || self
+                .channels
+                .get(destination.index())
+                .is_some_and(|it| it.closure.is_skipped(sequence))
+    }
+
+    /// Returns the first hold for `destination` for which [`Self::is_skipped_at`] is true.
+    pub fn find_first_skipped_at(&self, destination: RegionId, height: u64) -> Option<u64> {
+        let endings = self.administration.readmissions.get_late_endings(destination);
+        let late = endings.iter().find(|ending| ending.height > height).map(|it| &it.sequences);
+        late.or(self.channels.get(destination.index())?.closure.skipped.first()).map(|it| it.start)
+    }
+
     /// Returns whether `source` is known to have refunded its hold `sequence`, which this region
     /// has refused.
     pub fn is_refusal_refunded(&self, source: RegionId, sequence: u64) -> bool {
@@ -170,15 +188,15 @@ pub struct ChannelView {
     pub cancellations: CancellationView,
     /// The number of unresolved holds of each bank that has any. Cancelled ones are stored too.
     pub buffered_counts: Vec<(BankId, u64)>,
-    /// The default until an alarm stops the channels.
+    /// The default until an alarm stops the channels, and again once they have reopened.
     pub closure: ClosureState,
 }
 
 /// What the closure of the stopped channels with one other region has recorded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClosureState {
-    /// The sequence numbers of the holds that stay open for good, although a later one has ended.
-    /// The ranges are increasing and not empty. All other holds end in order.
+    /// The sequence numbers of the holds that are open, although a later one has ended. The ranges
+    /// are increasing and not empty. A verdict or a readmission ends them, in that order.
     pub skipped: Vec<Range<u64>>,
     /// Whether the peer has stated that it holds no transfer that this region has refused.
     pub has_peer_closed: bool,

@@ -1,5 +1,6 @@
 //! One region's side of both channels with a peer, and the stream trees that its heads commit to.
 
+mod skipped;
 mod state;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +16,7 @@ use zledger_types::{
     Tally, Transfer,
 };
 
+use self::skipped::SkippedHolds;
 use super::spill::ChannelSpill;
 use super::{Fault, require_rule};
 use crate::record_file::RecordFile;
@@ -33,9 +35,11 @@ pub struct Channel {
     pub is_stopped: bool,
     /// While the link is autonomous, the number of holds that it may send.
     pub send_limit: Option<u64>,
-    /// The `decided_count` of the peer's final head, if the current block has recorded one.
+    /// The cause of the next endings in the current block.
     #[serde(skip)]
-    pub final_count: Option<u64>,
+    pub cause: EndingCause,
+    #[serde(skip)]
+    pub skipped_holds: SkippedHolds,
     /// Whether the region was restored, and the peer has accepted no head since.
     #[serde(skip)]
     pub needs_confirmation: bool,
@@ -91,6 +95,18 @@ pub enum Ending {
     Skip,
 }
 
+/// What ends the holds for a peer.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum EndingCause {
+    /// The peer's outcomes.
+    #[default]
+    Stream,
+    /// A final head of the peer with this `decided_count`.
+    FinalHead(u64),
+    /// An operator's recorded verdict.
+    Verdict,
+}
+
 /// What the peer's highest recorded head says about the peer's side.
 #[derive(Default, Serialize, Deserialize)]
 struct RecordedHead {
@@ -107,14 +123,14 @@ impl Channel {
     /// Appends the fields that the derived layout, which is that of release 0.3, skips.
     pub fn save_extension(&self, file: &mut RecordFile) -> io::Result<()> {
         file.append_value(&(self.needs_confirmation, self.defers_leaves, &self.unsent))?;
-        file.append_value(&(&self.masks, &self.cancelled, &self.closure))?;
+        file.append_value(&(&self.masks, &self.cancelled, &self.closure, &self.skipped_holds))?;
         file.append_value(&(&self.open_channel_batches, self.first_hold, self.first_decision))
     }
 
     /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
     pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> io::Result<()> {
         (self.needs_confirmation, self.defers_leaves, self.unsent) = file.read_value(offset)?;
-        (self.masks, self.cancelled, self.closure) = file.read_value(offset)?;
+        (self.masks, self.cancelled, self.closure, self.skipped_holds) = file.read_value(offset)?;
         (self.open_channel_batches, self.first_hold, self.first_decision) =
             file.read_value(offset)?;
         Ok(())
@@ -127,6 +143,10 @@ impl Channel {
                 side.map_or((0, 0), |summary| (summary.sent_count, summary.decided_count));
             self.recorded_head = RecordedHead { height: head.height(), sent_count, decided_count };
         }
+    }
+
+    pub fn has_recorded_head(&self) -> bool {
+        self.recorded_head.height > 0
     }
 
     /// Ends the deliveries until the next recorded head, and resolves the alarm about the peer.
@@ -234,45 +254,63 @@ impl Channel {
     }
 
     /// Resolves the next hold, and returns its transfer. A final head
-    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
+    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`. If it
+    /// `has_readmission`, a decision can be a refusal with `channel_stopped`.
     pub fn end_hold(
         &mut self,
         sequence: u64,
         ending: Ending,
-        has_unique_numbers: bool,
+        (has_unique_numbers, has_readmission): (bool, bool),
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
-        if self.final_count.is_some() && self.get_cursor() < sequence {
+        let has_final_head = matches!(self.cause, EndingCause::FinalHead(_));
+        if has_final_head && self.get_cursor() < sequence {
             self.closure.skipped.push(self.get_cursor()..sequence);
         }
-        while self.final_count.is_some() && self.get_cursor() < sequence {
-            self.take_hold(sequence, spill)?;
+        while has_final_head && self.get_cursor() < sequence {
+            let transfer = self.take_hold(sequence, spill)?;
+            self.skipped_holds.transfers.push_back(transfer);
             self.skipped.get_or_insert((0, self.resolved_count)).0 += 1;
         }
-        let is_covered = self.final_count.is_some()
+        let is_covered = self.cause != EndingCause::Stream
             || self.is_anchored(sequence, self.recorded_head.decided_count);
-        check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
-        let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
+        let cursor = if has_final_head { self.get_cursor() } else { self.get_resolved_prefix() };
+        check_delivery("ending", sequence, cursor, is_covered)?;
+        let is_undecided = matches!(self.cause, EndingCause::FinalHead(count) if sequence >= count);
+        let is_refund_by_alarm = ending == Ending::Refund(Reason::ChannelStopped);
         let is_consistent = ending == Ending::Skip
-            || is_undecided == (ending == Ending::Refund(Reason::ChannelStopped));
+            || self.cause == EndingCause::Verdict
+            || is_undecided == is_refund_by_alarm
+            || is_refund_by_alarm && has_readmission;
         require_rule(is_consistent || !has_unique_numbers, || {
             format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
         })?;
-        let transfer = self.take_hold(sequence, spill)?;
+        let was_skipped = sequence < self.get_cursor();
+        let transfer = match was_skipped {
+            true => self.take_skipped_hold()?,
+            false => self.take_hold(sequence, spill)?,
+        };
         let cancellation = self.find_cancellation(sequence);
+        let mut record_refund = |reason, is_cancelled| match was_skipped {
+            true => {
+                self.skipped_holds.refunds.insert(sequence, (reason, is_cancelled));
+                Ok(())
+            }
+            false => spill.refunds.append_value(&(sequence, reason, is_cancelled)),
+        };
         let flows = self.flows.entry(transfer.currency).or_default();
         match (ending, cancellation) {
             (Ending::Release, None) => flows.released.record(transfer.amount),
             (Ending::Refund(reason), None) => {
                 flows.refunded.record(transfer.amount);
-                spill.refunds.append_value(&(sequence, reason, false))?;
+                record_refund(reason, false)?;
             }
             (Ending::Skip, Some(reason)) => {
                 let tally = self.cancelled.entry(transfer.currency).or_default();
                 (tally.count, tally.amount) =
                     (tally.count - 1, tally.amount - u128::from(transfer.amount));
                 self.cancelled.retain(|_, tally| tally.count > 0);
-                spill.refunds.append_value(&(sequence, reason, true))?;
+                record_refund(reason, true)?;
             }
             (Ending::Skip, None) => {
                 return Err(Fault::Rule(format!(
@@ -286,12 +324,10 @@ impl Channel {
             }
         }
         self.resolved_count += 1;
-        if self.oldest_holds.is_empty() && self.skipped.is_none() {
+        let prefix = self.get_resolved_prefix();
+        while let Some(end) = self.skipped_holds.batch_ends.pop_front_if(|end| *end <= prefix) {
             self.open_channel_batches.pop_front();
-            self.masks
-                .first_entry()
-                .filter(|entry| *entry.key() <= sequence)
-                .map(|entry| entry.remove());
+            self.masks.first_entry().filter(|entry| *entry.key() < end).map(|entry| entry.remove());
         }
         Ok(transfer)
     }
@@ -328,7 +364,7 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.sent_count,
-            resolved_count: self.skipped.map_or(self.resolved_count, |(_, first)| first),
+            resolved_count: self.get_resolved_prefix(),
             decided_count: self.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.is_stopped,
@@ -352,10 +388,30 @@ impl Channel {
         self.resolved_count + self.skipped.map_or(0, |(count, _)| count)
     }
 
+    /// Returns the number of holds before the first open one.
+    fn get_resolved_prefix(&self) -> u64 {
+        self.skipped.map_or(self.resolved_count, |(_, first)| first)
+    }
+
+    /// Removes the first skipped hold. Its ending must add to `resolved_count`.
+    fn take_skipped_hold(&mut self) -> Result<Transfer, Fault> {
+        let state = self.skipped_holds.transfers.pop_front().zip(self.skipped);
+        let (transfer, (count, _)) = state.ok_or_else(|| {
+            io::Error::other("the saved state lacks the skipped holds; replay from the start")
+        })?;
+        self.closure.skipped[0].start += 1;
+        self.closure.skipped.retain(|range| !range.is_empty());
+        self.skipped = self.closure.skipped.first().map(|range| (count - 1, range.start));
+        Ok(transfer)
+    }
+
     /// Returns the hold at the cursor, for the ending of the hold `sequence`.
     fn take_hold(&mut self, sequence: u64, spill: &mut ChannelSpill) -> Result<Transfer, Fault> {
         if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
             self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
+        }
+        if self.oldest_holds.len() == 1 {
+            self.skipped_holds.batch_ends.push_back(self.get_cursor() + 1);
         }
         (self.oldest_holds.pop_front().filter(|_| sequence < self.get_sendable_count()))
             .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))

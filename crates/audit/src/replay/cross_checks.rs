@@ -311,12 +311,15 @@ impl CrossChecks<'_> {
             if ending.is_some() {
                 next_refund = refunds.next().transpose()?;
             }
+            let late_refund = channel.skipped_holds.refunds.get(&sequence);
+            let ending = ending.or(late_refund.map(|refund| (sequence, refund.0, refund.1)));
+            let is_resolved = channel.closure.is_resolved(sequence, channel.resolved_count);
             let is_masked = next_masked.take_if(|next_masked| *next_masked == sequence).is_some();
             if is_masked {
                 next_masked = masked.next().transpose()?;
             }
             let refund = ending.map(|ending| ending.1);
-            let cancellation = match sequence < channel.resolved_count {
+            let cancellation = match is_resolved {
                 true => ending.filter(|ending| ending.2).map(|ending| ending.1),
                 false => channel.find_cancellation(sequence),
             };
@@ -330,7 +333,7 @@ impl CrossChecks<'_> {
                     format!("its refusal is {refusal:?}, but its cancellation is {cancellation:?}");
                 return reject(destination, cause);
             }
-            if sequence < channel.resolved_count && refund != refusal {
+            if is_resolved && refund != refusal {
                 return reject(
                     source,
                     format!("its refund is {refund:?}, but its refusal is {refusal:?}"),

@@ -2,13 +2,13 @@
 
 mod rebuild;
 mod state_roots;
+mod verdicts;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
-use zledger_types::view::ClosureState;
 use zledger_types::{
     AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Concealment,
     Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome,
@@ -17,7 +17,7 @@ use zledger_types::{
 
 use self::state_roots::StateRoots;
 use super::accounts::Accounts;
-use super::channel::{Channel, Ending};
+use super::channel::{Channel, Ending, EndingCause};
 use super::global_log::GlobalLog;
 use super::keys::KeyRuns;
 use super::spill::{BlockHashes, Spill};
@@ -137,7 +137,7 @@ impl Machine {
                 self.record_closure(certified, block.events.get(index + 1));
             }
         }
-        self.channels.iter_mut().for_each(|channel| channel.final_count = None);
+        self.channels.iter_mut().for_each(|channel| channel.cause = EndingCause::Stream);
         self.event_count += block.events.len() as u64;
         let head =
             block.header.is_signing_point.then(|| self.mark_signing_point(spill)).transpose()?;
@@ -269,19 +269,30 @@ impl Machine {
                     return self.repeat_decision(sequence, transfer, refusal);
                 }
                 let time_ms = get_unix_ms(self.time_ms);
+                let counts = &self.administration.readmissions.refused_counts;
+                let count = counts.get(&transfer.debit_account.region());
+                let is_abandoned = count.is_some_and(|&count| sequence < count);
                 // A mask is no event, so the source's history must show the cancellation.
                 let is_masked = match refusal {
                     Some(Reason::DeadlineExpired) => {
-                        self.accounts.check_payee(transfer, time_ms, &self.administration).err()
-                            != refusal
+                        is_abandoned
+                            || self
+                                .accounts
+                                .check_payee(transfer, time_ms, &self.administration)
+                                .err()
+                                != refusal
                     }
                     _ => refusal == Some(Reason::Cancelled),
                 };
                 if is_masked {
                     return Ok(spill.channels[peer].masked.append_value(&sequence)?);
                 }
-                let expected =
-                    self.accounts.credit_transfer(transfer, time_ms, &self.administration).err();
+                let expected = match is_abandoned {
+                    true => Some(Reason::ChannelStopped),
+                    false => {
+                        self.accounts.credit_transfer(transfer, time_ms, &self.administration).err()
+                    }
+                };
                 require_rule(refusal == expected, || {
                     format!("the refusal is {refusal:?}; expected {expected:?}")
                 })
@@ -401,8 +412,12 @@ impl Machine {
             height: self.headers.size(),
             unix_ms: get_unix_ms(self.time_ms),
             has_global_base: self.has_global_base,
-            has_closure: std::array::from_fn(|index| {
-                self.channels.get(index).is_some_and(|it| it.closure != ClosureState::default())
+            has_alarm: std::array::from_fn(|index| {
+                self.channels.get(index).is_some_and(|it| it.is_stopped)
+            }),
+            open_ends: std::array::from_fn(|index| {
+                let channel = self.channels.get(index)?;
+                (channel.resolved_count < channel.sent_count).then_some(channel.sent_count)
             }),
         }
     }
@@ -432,27 +447,6 @@ impl Machine {
             && channel.is_some_and(|channel| channel.can_cancel(sequence))
     }
 
-    fn end_hold(
-        &mut self,
-        destination: RegionId,
-        sequence: u64,
-        ending: Ending,
-        spill: &mut Spill,
-    ) -> Result<Transfer, Fault> {
-        let peer = self.require_peer(destination)?;
-        let has_final_head = self.channels[peer].final_count.is_some();
-        require_rule(has_final_head || !self.is_channel_final(peer), || {
-            "the channel is stopped, and the block has no final head".into()
-        })?;
-        let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
-        let spill = &mut spill.channels[peer];
-        let transfer = self.channels[peer].end_hold(sequence, ending, has_unique_numbers, spill)?;
-        if ending != Ending::Skip {
-            self.accounts.end_hold(&transfer, ending != Ending::Release);
-        }
-        Ok(transfer)
-    }
-
     fn apply_control(
         &mut self,
         genesis: &Genesis,
@@ -477,6 +471,9 @@ impl Machine {
                 require_rule(head.head.get_epoch() == epoch, || {
                     format!("the head is not of the approved epoch {epoch}")
                 })?;
+                if epoch > 0 && !self.channels[peer].has_recorded_head() {
+                    self.reopen_channel(&head.head);
+                }
                 self.channels[peer].record_recorded_head(&head.head, self.region);
                 for certified in dependencies.iter().chain([head]) {
                     spill.recorded_heads.append_value(&(height, certified))?;
@@ -488,7 +485,7 @@ impl Machine {
                 require_rule(final_count.is_some() && self.is_channel_final(peer), || {
                     "a final head requires that both regions have stopped the channel".into()
                 })?;
-                self.channels[peer].final_count = final_count;
+                self.channels[peer].cause = EndingCause::FinalHead(final_count.unwrap_or(0));
                 spill.recorded_heads.append_value(&(height, certified))?;
             }
             Control::WriteGlobalLog { first_index, entries, .. } => {
@@ -551,6 +548,7 @@ impl Machine {
                     "the secret of the heads is set twice, or before protocol version 4".into()
                 })?;
             }
+            &Control::CiteVerdict(destination) => self.cite_verdict(destination)?,
             Control::CaptureState { .. } => {}
             Control::SetHeadConfirmed(peer, is_confirmed) => {
                 let peer = self.require_peer(*peer)?;

@@ -12,7 +12,7 @@ use super::{
     require_valid,
 };
 
-const MAX_TIME_RESET_COUNT: u16 = 8191;
+pub(super) const MAX_TIME_RESET_COUNT: u16 = 8191;
 const MAX_LIMIT_VALUE: u64 = 1_000_000_000_000;
 const MIN_PEAK_WRITES_PER_SECOND: u64 = 10_000;
 
@@ -125,6 +125,9 @@ impl BlockRules<'_> {
                     approved,
                     sender,
                 ))?;
+            }
+            AdminAction::DecideHolds(ref verdict) => {
+                self.record_verdict(&mut settings.readmissions, verdict, sender)?;
             }
             AdminAction::ClearShortfalls { ref transfers, ref justification } => {
                 readmissions::remove_shortfalls(

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zledger_types::{
-    Administration, Adoption, CredentialId, EpochStart, Head, OutcomeBatch, ProtocolVersion,
-    ReadmissionRecord, ReadmissionRequest, ReadmissionSummary, Readmissions, Reason, RebuildStep,
-    RegionId, RequestKey, Shortfall, Tally,
+    Administration, Adoption, ChannelVerdict, CredentialId, EpochStart, Head, HoldEnding,
+    LateEnding, OutcomeBatch, ProtocolVersion, ReadmissionRecord, ReadmissionRequest,
+    ReadmissionSummary, Readmissions, Reason, RebuildStep, RegionId, RequestKey, Shortfall, Tally,
+    Transfer, VerdictRecord,
 };
 
+use super::commands::MAX_TIME_RESET_COUNT;
 use super::{BlockRules, require_valid};
 
 const MAX_TEXT_BYTES: usize = 1024;
@@ -25,6 +27,9 @@ impl BlockRules<'_> {
                     && (request.region, request.base.size) == (self.region, self.height - 1)
                     && self.accept_readmission(state, request, *operator);
                 settings.has_resumed_local_writes &= !state.is_rebuilding;
+                if state.is_rebuilding && self.has_alarm[self.region.index()] {
+                    settings.debited_banks.retain(|_, banks| !banks.is_empty());
+                }
                 return state.is_rebuilding;
             }
             (RebuildStep::DictateOutcomes(channel_batch), Some(_))
@@ -33,6 +38,12 @@ impl BlockRules<'_> {
                 state.dictated_outcomes = Some(channel_batch.clone());
             }
             (RebuildStep::CloseChannelBatch(peer, _), Some(_)) if self.is_peer(*peer) => {}
+            (&RebuildStep::AbandonHolds(peer, count), Some(_)) if self.is_peer(peer) => {
+                state.abandoned_counts.insert(peer, count);
+            }
+            (RebuildStep::ResetTime, Some(_)) if settings.time_epoch < MAX_TIME_RESET_COUNT => {
+                settings.time_epoch += 1;
+            }
             (RebuildStep::DecideHolds(decision), Some(record)) => {
                 record.decisions.push(decision.clone())
             }
@@ -87,12 +98,30 @@ impl BlockRules<'_> {
         operator: CredentialId,
     ) -> ReadmissionRecord {
         ReadmissionRecord {
+            has_resolved_alarm: self.is_peer(request.region)
+                && self.has_alarm[request.region.index()],
             request,
             operator,
             height: self.height,
             start_height: 0,
             decisions: Vec::new(),
         }
+    }
+
+    /// Executes a `DecideHolds` command.
+    pub(super) fn record_verdict(
+        &self,
+        state: &mut Readmissions,
+        verdict: &ChannelVerdict,
+        operator: CredentialId,
+    ) -> Result<(), Reason> {
+        require_valid(self.is_peer(verdict.destination) && is_text_valid(&verdict.justification))?;
+        let peer = verdict.destination.index();
+        require_valid(self.has_alarm[peer] || self.has_alarm[self.region.index()])?;
+        let end_sequence = self.open_ends[peer].ok_or(Reason::InvalidCommand)?;
+        let (verdict, height) = (verdict.clone(), self.height);
+        state.verdicts.push(VerdictRecord { verdict, operator, height, end_sequence });
+        Ok(())
     }
 
     /// Records `request`, whose region exists, and returns whether it was valid.
@@ -129,11 +158,61 @@ pub fn find_epoch(state: &Readmissions, region: RegionId) -> u32 {
         .fold(0, |epoch, request| epoch.max(request.epoch))
 }
 
+/// Returns the verdict that is in force for the holds from `source` to `destination`.
+pub fn find_verdict(
+    state: &Readmissions,
+    source: RegionId,
+    destination: RegionId,
+) -> Option<&VerdictRecord> {
+    let records =
+        state.records.iter().filter(|it| [source, destination].contains(&it.request.region));
+    let readmission_height = records.fold(0, |height, record| height.max(record.height));
+    let verdicts = state.verdicts.iter().rev().take_while(|it| it.height > readmission_height);
+    verdicts.into_iter().find(|record| record.verdict.destination == destination)
+}
+
+/// Returns whether `verdict` releases the hold of `transfer`.
+pub fn is_released_by(verdict: &ChannelVerdict, transfer: &Transfer) -> bool {
+    let is_exception = verdict.exceptions.iter().any(|key| *key == transfer.get_key());
+    match verdict.ending {
+        HoldEnding::Refund => is_exception,
+        HoldEnding::Release => !is_exception,
+    }
+}
+
+/// Records that the block at `height` has ended the skipped hold `sequence` for `destination`.
+pub fn record_late_ending(
+    state: &mut Readmissions,
+    destination: RegionId,
+    sequence: u64,
+    height: u64,
+) {
+    let endings = Arc::make_mut(state.late_endings.entry(destination).or_default());
+    let previous = endings.pop_if(|last| last.height == height && last.sequences.end == sequence);
+    let start = previous.map_or(sequence, |previous| previous.sequences.start);
+    endings.push(LateEnding { sequences: start..sequence + 1, height });
+}
+
+/// Executes what the first `head` of an approved epoch changes in the `settings` of `recorder`.
+pub fn reopen_channel(settings: &mut Administration, recorder: RegionId, head: &Head) {
+    let counts =
+        head.readmissions.iter().flat_map(|summary| summary.abandoned_counts.get(&recorder));
+    settings.readmissions.refused_counts.remove(&head.region);
+    settings.readmissions.refused_counts.extend(counts.map(|&count| (head.region, count)));
+    if settings.debited_banks.get(&head.region).is_some_and(BTreeSet::is_empty) {
+        settings.debited_banks.remove(&head.region);
+    }
+}
+
 /// Returns what a head states about `state`.
 pub fn summarize_readmissions(state: &Readmissions) -> Option<Box<ReadmissionSummary>> {
     state.records.first()?;
     let epochs = state.records.iter().map(get_epoch_start).collect();
-    Some(Box::new(ReadmissionSummary { epochs, shortfalls: state.shortfall_totals.clone() }))
+    Some(Box::new(ReadmissionSummary {
+        epochs,
+        shortfalls: state.shortfall_totals.clone(),
+        abandoned_counts: state.abandoned_counts.clone(),
+    }))
 }
 
 pub fn get_epoch_start(

@@ -6,6 +6,8 @@ mod alarms;
 #[cfg(feature = "unfinished")]
 mod approval;
 #[cfg(feature = "unfinished")]
+mod closure;
+#[cfg(feature = "unfinished")]
 mod drill;
 #[cfg(feature = "unfinished")]
 mod evidence;

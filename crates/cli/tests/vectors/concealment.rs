@@ -71,7 +71,9 @@ fn list_values(history: &History) -> Vec<Value> {
         [open, &concealed].map(|checkpoint| checkpoint.cut.get_head(SG).unwrap());
     let epochs = vec![EpochStart { region: SG, epoch: 1, base: open_head.blocks, start_height: 3 }];
     let shortfalls = [("EUR".parse().unwrap(), Tally { count: 1, amount: 200 })].into();
-    let readmissions = Some(ReadmissionSummary { epochs, shortfalls }.into());
+    let readmissions = Some(
+        ReadmissionSummary { epochs, shortfalls, abandoned_counts: [(FRA, 300)].into() }.into(),
+    );
     let with_sums = Head { concealment: concealed_head.concealment, ..open_head.clone() };
     let mut malformed = describe_value("concealed head with sums", &with_sums);
     malformed["valid"] = false.into();

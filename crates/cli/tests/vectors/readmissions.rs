@@ -22,7 +22,10 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
         let epochs = vec![EpochStart { region, epoch, base: base.blocks, start_height: 3 }];
         let shortfalls = [(shortfall.transfer.currency, Tally { count: 1, amount: 200 })].into();
         Head {
-            readmissions: Some(ReadmissionSummary { epochs, shortfalls }.into()),
+            readmissions: Some(
+                ReadmissionSummary { epochs, shortfalls, abandoned_counts: [(FRA, 300)].into() }
+                    .into(),
+            ),
             ..lost.clone()
         }
     };
@@ -51,6 +54,9 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
     let write = LostWrite { kind: "freeze".into(), detail: "sg:17:1".into() };
     for (name, control) in [
         ("adopt a readmission", Control::AdoptReadmission(adoption.into())),
+        ("abandon holds", Control::Rebuild(RebuildStep::AbandonHolds(FRA, 300))),
+        ("repeat a time reset", Control::Rebuild(RebuildStep::ResetTime)),
+        ("cite a verdict", Control::CiteVerdict(FRA)),
         ("record lost writes", Control::Rebuild(RebuildStep::RecordLostWrites(vec![write]))),
     ] {
         values.push(describe_value(name, &Event::Control(Cow::Owned(control))));
@@ -62,6 +68,12 @@ fn list_events(history: &History, request: ReadmissionRequest, shortfall: Shortf
     let (transfers, justification) = (vec![shortfall.transfer.get_key()], "case 7".to_owned());
     let actions = [
         AdminAction::ApproveReadmission(request.clone()),
+        AdminAction::DecideHolds(ChannelVerdict {
+            destination: FRA,
+            ending: HoldEnding::Release,
+            exceptions: transfers.clone(),
+            justification: justification.clone(),
+        }),
         AdminAction::ClearShortfalls { transfers, justification: justification.clone() },
     ];
     let commands = actions.map(|action| {

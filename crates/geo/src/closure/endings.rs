@@ -1,4 +1,4 @@
-//! The rules by which the destination's answer ends a hold, or leaves it open for good.
+//! The rules by which the destination's answer ends a hold, or leaves it open.
 
 use zledger_types::view::RegionView;
 use zledger_types::{

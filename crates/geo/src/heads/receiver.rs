@@ -506,6 +506,11 @@ impl HeadReceiver {
             let has_counts =
                 side.decided_count <= sent_count && side.resolved_count <= decided_count;
             let has_amounts = are_flows_supplied(side, flows);
+            // Holds can have ended under the alarm that an approval has resolved. Only the heads of
+            // the new epoch decide them.
+            let alarm_epoch = view.administration.readmissions.find_last_alarm_epoch(region);
+            let is_stopped = self.alarms.is_stopped(region)
+                || cut.get_head(region).map_or(0, Head::get_epoch) < alarm_epoch;
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
                 self.origins[index].overstated.get_or_insert_with(|| Overstatement {
@@ -513,10 +518,10 @@ impl HeadReceiver {
                     sender,
                     alarm_due_ms: None,
                 });
-            } else if has_counts && !has_amounts && !self.alarms.is_stopped(region) {
+            } else if has_counts && !has_amounts && !is_stopped {
                 self.origins[region.index()].disputed = Some(certified.clone());
             }
-            is_closed &= self.alarms.is_stopped(region) || (has_counts && has_amounts);
+            is_closed &= is_stopped || (has_counts && has_amounts);
         }
         is_closed
     }

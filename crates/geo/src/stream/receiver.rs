@@ -49,6 +49,8 @@ pub(crate) struct StreamReceiver {
     proposed_count: u64,
     /// The sequence number with which channel batch `proposed_count` must start.
     next_sequence: u64,
+    /// Whether it may also start lower, because a closure may have ended the holds in between.
+    may_be_late: bool,
     /// Of the proposed channel batches.
     totals: StreamTotals,
 }
@@ -68,9 +70,14 @@ impl StreamReceiver {
         view: &RegionView,
         epoch: Epoch,
     ) -> Self {
-        let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
-        let view = &view.peers[peer.index()];
-        let (channel_batch_count, next_sequence) = get_applied_counts(view, stream);
+        let totals = StreamTotals::new(peer, stream, view);
+        let may_be_late = stream == Stream::Outcomes
+            && view.administration.readmissions.find_last_alarm_epoch(peer) > 0;
+        let (closure, view) = (&view.channels[peer.index()].closure, &view.peers[peer.index()]);
+        let (channel_batch_count, mut next_sequence) = get_applied_counts(view, stream);
+        if stream == Stream::Outcomes {
+            next_sequence = closure.get_resolved_prefix(next_sequence);
+        }
         let mut receiver = Self {
             region,
             peer,
@@ -84,6 +91,7 @@ impl StreamReceiver {
             verified: None,
             proposed_count: channel_batch_count,
             next_sequence,
+            may_be_late,
             totals,
         };
         if let Some(recorded_head) = &view.recorded_head {
@@ -158,6 +166,7 @@ impl StreamReceiver {
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let masks = &view.channels[self.peer.index()].cancellations.masks;
+        self.totals.skip_resolved_batches(view.channels[self.peer.index()].resolving_index);
         let view = &view.peers[self.peer.index()];
         let is_starved = self.queue.is_empty() && self.get_progress().0 > self.received_count;
         self.credit.advance(now, is_starved);
@@ -195,9 +204,15 @@ impl StreamReceiver {
                 break;
             }
             (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
+            self.may_be_late = false;
             outputs.push(GatewayOutput::Propose(match channel_batch {
                 ChannelBatch::Holds(channel_batch) => {
                     Command::DeliverHolds(self.peer, channel_batch)
+                }
+                ChannelBatch::Outcomes(outcomes)
+                    if self.totals.is_late(outcomes.first_sequence) =>
+                {
+                    Command::DeliverLateOutcomes(self.peer, self.proposed_count - 1, outcomes)
                 }
                 ChannelBatch::Outcomes(channel_batch) => {
                     Command::DeliverOutcomes(self.peer, channel_batch)
@@ -219,7 +234,10 @@ impl StreamReceiver {
         let bytes = &range.channel_batches[(index - range.first_index) as usize];
         let channel_batch =
             ChannelBatch::decode_certified(bytes, &range.head.head, self.region, self.stream)
-                .filter(|channel_batch| channel_batch.get_sequences().start == self.next_sequence);
+                .filter(|channel_batch| {
+                    let start = channel_batch.get_sequences().start;
+                    start == self.next_sequence || self.may_be_late && start < self.next_sequence
+                });
         Some(channel_batch.ok_or_else(|| self.create_alarm(range)))
     }
 

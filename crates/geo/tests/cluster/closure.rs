@@ -1,8 +1,8 @@
 //! The holds of the channels that an alarm has stopped.
 
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, Amount, Command, Control, CredentialId, LinkMode,
-    NumberedHold, RegionId, Request, TransferId,
+    AdminAction, AdminRequest, Alarm, AlarmKind, Amount, ChannelVerdict, Command, Control,
+    CredentialId, HoldEnding, LinkMode, NumberedHold, RegionId, Request, TransferId,
 };
 
 use crate::harness::{Cluster, OPENING_BALANCE, get_account_id};
@@ -47,8 +47,22 @@ pub fn resume_local_writes(cluster: &mut Cluster) {
 }
 
 fn resume_region(cluster: &mut Cluster, region: usize) {
-    let (id, operator) = (TransferId([0xff; 16]), CredentialId([0; 32]));
-    let request = AdminRequest { id, operator, action: AdminAction::ResumeLocalWrites };
+    submit_action(cluster, region, AdminAction::ResumeLocalWrites);
+}
+
+fn record_verdict(
+    cluster: &mut Cluster,
+    (source, destination): (usize, usize),
+    ending: HoldEnding,
+) {
+    let (destination, justification) = (RegionId(destination as u8), "case 7".into());
+    let verdict = ChannelVerdict { destination, ending, exceptions: Vec::new(), justification };
+    submit_action(cluster, source, AdminAction::DecideHolds(verdict));
+}
+
+fn submit_action(cluster: &mut Cluster, region: usize, action: AdminAction) {
+    let request =
+        AdminRequest { id: TransferId([0xff; 16]), operator: CredentialId([0; 32]), action };
     cluster.regions[region].pending.requests.push(Request::Administer(request.into()));
 }
 
@@ -118,9 +132,52 @@ fn hold_that_another_region_knows_as_credited_is_not_refunded() {
 }
 
 #[test]
-#[should_panic(expected = "the hold stays open")]
 fn hold_whose_certified_credit_is_lost_ends() {
-    assert_eq!(count_open(&lose_certified_credit(0), 0, FAULTY), 0, "the hold stays open");
+    for later_count in [0, 3000] {
+        let mut cluster = lose_certified_credit(later_count);
+        let (available, _) = get_balances(&cluster, 0);
+        record_verdict(&mut cluster, (0, FAULTY), HoldEnding::Release);
+        cluster.run_for(5000);
+        assert_eq!(count_open(&cluster, 0, FAULTY), 0, "the hold stays open");
+        assert_eq!(get_balances(&cluster, 0), (available, 0));
+        crate::alarms::check_checkpoints_resume(&mut cluster);
+    }
+}
+
+/// The verdict is recorded before the destination answers, and would release the refunded holds.
+#[test]
+fn evidence_takes_precedence_over_a_verdict() {
+    let mut cluster = Cluster::start();
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.run_for(5000);
+    cluster.network.isolate_region(0);
+    submit_transfers(&mut cluster, 0, FAULTY, 600);
+    roll_back(&mut cluster, height);
+    cluster.run_until(5000, |it| it.regions[0].view.peers[FAULTY].alarm.is_some());
+    record_verdict(&mut cluster, (0, FAULTY), HoldEnding::Release);
+    cluster.run_for(3000);
+    assert_eq!(cluster.regions[0].view.administration.readmissions.verdicts.len(), 1);
+    resume_local_writes(&mut cluster);
+    cluster.run_until(20_000, Cluster::is_drained);
+    assert_eq!(get_balances(&cluster, 0), (OPENING_BALANCE, 0));
+}
+
+/// The same holds if only retired keys sign the answers, none of which is then valid.
+#[test]
+fn verdict_ends_the_holds_for_a_destination_that_never_answers() {
+    let mut cluster = Cluster::start();
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.run_for(5000);
+    cluster.network.isolate_region(0);
+    submit_transfers(&mut cluster, 0, FAULTY, 600);
+    roll_back(&mut cluster, height);
+    cluster.run_for(5000);
+    cluster.network.isolate_region(FAULTY);
+    record_verdict(&mut cluster, (0, FAULTY), HoldEnding::Refund);
+    cluster.run_until(20_000, |it| count_open(it, 0, FAULTY) < 600);
+    cluster.change_leader(0);
+    cluster.run_until(20_000, Cluster::is_drained);
+    assert_eq!(get_balances(&cluster, 0), (OPENING_BALANCE, 0));
 }
 
 /// Region 0 records a head of the restored chain that is higher than the one with the credit.
@@ -197,12 +254,15 @@ fn holds_with_reused_sequence_numbers_end_by_their_ids() {
 }
 
 #[test]
-fn hold_whose_id_was_credited_with_another_amount_stays_open() {
-    let cluster = reuse_sequence_numbers(|request| {
+fn hold_whose_id_was_credited_with_another_amount_stays_open_until_a_verdict() {
+    let mut cluster = reuse_sequence_numbers(|request| {
         let Request::Transfer(transfer) = request else { unreachable!() };
         transfer.amount = Amount::new(1000).unwrap();
     });
     assert_eq!(list_open(&cluster, FAULTY, 0), [2]);
+    let (available, _) = get_balances(&cluster, FAULTY);
+    record_verdict(&mut cluster, (FAULTY, 0), HoldEnding::Release);
+    cluster.run_until(5000, |it| get_balances(it, FAULTY) == (available, 0));
 }
 
 /// Both ends of a channel are rolled back. Region 0 keeps its credit of the faulty region's lost
@@ -240,10 +300,14 @@ fn decided_hold_between_two_rolled_back_regions_ends() {
 }
 
 #[test]
-#[should_panic(expected = "the undelivered hold stays open")]
 fn undelivered_hold_between_two_rolled_back_regions_is_refunded() {
-    let open = list_open(&roll_back_both_regions(), FAULTY, 0);
-    assert!(open.is_empty(), "the undelivered hold stays open");
+    let mut cluster = roll_back_both_regions();
+    assert_eq!(list_open(&cluster, FAULTY, 0), [0]);
+    record_verdict(&mut cluster, (FAULTY, 0), HoldEnding::Refund);
+    cluster.run_for(5000);
+    assert!(list_open(&cluster, FAULTY, 0).is_empty(), "the undelivered hold stays open");
+    let [(payee, _), (payer, held)] = [0, FAULTY].map(|region| get_balances(&cluster, region));
+    assert_eq!((payer + payee, held), (2 * OPENING_BALANCE, 0));
 }
 
 #[test]
@@ -258,6 +322,9 @@ fn final_head_of_a_region_that_miscalculated_ends_no_hold() {
     resume_local_writes(&mut cluster);
     cluster.run_for(10_000);
     assert_eq!(count_open(&cluster, 0, FAULTY), 1);
+    record_verdict(&mut cluster, (0, FAULTY), HoldEnding::Refund);
+    cluster.run_until(5000, |it| get_balances(it, 0) == (OPENING_BALANCE, 0));
+    crate::alarms::check_checkpoints_resume(&mut cluster);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use zledger_api as api;
 use zledger_types::service::{AuditKind, AuditRecord, Status};
 use zledger_types::{
-    Account, AccountAction, AccountId, AdminAction, Administration, Credentials, DebitScope,
-    DirectoryChange, MemberChange, Outcome, Principal, RegionId, Request,
+    Account, AccountAction, AccountId, AdminAction, Administration, ChannelVerdict, Credentials,
+    DebitScope, DirectoryChange, HoldEnding, MemberChange, Outcome, Principal, RegionId, Request,
 };
 
 use super::{Renderer, convert_status, convert_time, encode_base64};
@@ -165,10 +165,28 @@ impl Renderer {
                 Action::SuspendBank { bank: bank.0 }
             }
             AdminAction::SetSuspension { bank, .. } => Action::ResumeBank { bank: bank.0 },
+            AdminAction::DecideHolds(ref verdict) => {
+                Action::DecideHolds(self.render_verdict(verdict))
+            }
             AdminAction::ApproveReadmission(_) | AdminAction::ClearShortfalls { .. } => {
                 return None;
             }
         })
+    }
+
+    pub fn render_verdict(&self, verdict: &ChannelVerdict) -> api::ChannelVerdict {
+        let exceptions = verdict.exceptions.iter();
+        let exceptions =
+            exceptions.map(|key| api::TransferKey { bank: key.bank.0, id: key.id.into() });
+        api::ChannelVerdict {
+            destination: self.get_region_name(verdict.destination),
+            ending: match verdict.ending {
+                HoldEnding::Refund => api::HoldEnding::Refund,
+                HoldEnding::Release => api::HoldEnding::Release,
+            },
+            exceptions: exceptions.collect(),
+            justification: verdict.justification.clone(),
+        }
     }
 
     fn render_directory_change(&self, change: &DirectoryChange) -> api::DirectoryChange {

@@ -67,7 +67,7 @@ pub(crate) async fn read_channel_evidence<B: Backend>(
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], page).into_response())
 }
 
-/// Reads, linearizably, the readmissions that this region has recorded, and its shortfalls.
+/// Reads, linearizably, the readmissions that this region has recorded, its shortfalls and its verdicts.
 #[utoipa::path(
     get, path = "/v1/admin/readmissions",
     responses((status = OK, description = "The readmissions", body = api::Readmissions))
@@ -90,6 +90,11 @@ pub(crate) async fn get_readmissions<B: Backend>(
             .map(|record| render_record(renderer, record))
             .collect(),
         shortfalls: shortfalls.collect(),
+        verdicts: Vec::from_iter(readmissions.verdicts.iter().map(|record| api::VerdictRecord {
+            verdict: renderer.render_verdict(&record.verdict),
+            operator: record.operator.to_string(),
+            height: record.height,
+        })),
     }))
 }
 

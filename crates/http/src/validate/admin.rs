@@ -4,10 +4,10 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
-    AdminAction, BankId, BankIdentifier, CredentialId, DebitScope, DirectoryChange, DrainLimit,
-    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES,
-    MAX_JUSTIFICATION_BYTES, MemberChange, Principal, ProtocolVersion, ReadmissionRequest,
-    RegionId, RequestKey, TreeHead, encoding::Format, is_valid_justification,
+    AdminAction, BankId, BankIdentifier, ChannelVerdict, CredentialId, DebitScope, DirectoryChange,
+    DrainLimit, Enrollment, Genesis, Hash, HoldEnding, InitialCredential, IssuedCredential,
+    MAX_HOLDER_BYTES, MAX_JUSTIFICATION_BYTES, MemberChange, Principal, ProtocolVersion,
+    ReadmissionRequest, RegionId, RequestKey, TreeHead, encoding::Format, is_valid_justification,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -67,14 +67,23 @@ impl Validator {
                 AdminAction::ApproveReadmission(self.validate_readmission(request)?)
             }
             api::AdminAction::ClearShortfalls { transfers, justification } => {
-                let validate = |api::TransferKey { bank, id }| {
-                    Ok(RequestKey { bank: validate_bank(bank)?, id: id.into() })
-                };
                 AdminAction::ClearShortfalls {
-                    transfers: validate_list("transfers", transfers, validate)?,
+                    transfers: validate_list("transfers", transfers, validate_key)?,
                     justification: validate_justification("justification", justification)?,
                 }
             }
+            api::AdminAction::DecideHolds(verdict) => AdminAction::DecideHolds(ChannelVerdict {
+                destination: self.require_peer("destination", verdict.destination)?,
+                ending: match verdict.ending {
+                    api::HoldEnding::Refund => HoldEnding::Refund,
+                    api::HoldEnding::Release => HoldEnding::Release,
+                },
+                exceptions: match verdict.exceptions.is_empty() {
+                    true => Vec::new(),
+                    false => validate_list("exceptions", verdict.exceptions, validate_key)?,
+                },
+                justification: validate_justification("justification", verdict.justification)?,
+            }),
             api::AdminAction::ResetTime {} => AdminAction::ResetTime,
             api::AdminAction::ActivateProtocolVersion { version } => {
                 AdminAction::ActivateProtocolVersion(validate_new_version(version)?)
@@ -232,6 +241,10 @@ fn validate_directory_change(
             DirectoryChange::SetDebitScope(validate_bank(bank)?, scope)
         }
     })
+}
+
+fn validate_key(api::TransferKey { bank, id }: api::TransferKey) -> Result<RequestKey> {
+    Ok(RequestKey { bank: validate_bank(bank)?, id: id.into() })
 }
 
 fn validate_bank(number: u16) -> Result<BankId> {

@@ -199,6 +199,7 @@ async fn checkpoint_and_reconciliation_report_money_in_flight() {
     assert!(report.sources["sg"].is_covered);
     let base = TreeHead { size: 3, ..TreeHead::default() };
     let readmission = zledger_types::ReadmissionRecord {
+        has_resolved_alarm: false,
         request: zledger_types::ReadmissionRequest {
             region: RegionId(0),
             epoch: 1,

@@ -54,7 +54,7 @@ impl Activity<'_> {
             Self::Release(ref release) => (release.destination, release.sequences.end),
         };
         if let Some(count) = counts.get_mut(destination.index()) {
-            *count = resolved_count;
+            *count = resolved_count.max(*count);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the transfers of a release, whose event has only their sequence numbers.
 //!
 //! The outbox discards resolved channel batches, so the transfers come from the blocks that held
-//! them. Holds are resolved in order, so one segment's holds serve many releases.
+//! them. Nearly all holds are resolved in order, so one segment's holds serve many releases.
 
 use std::io;
 use std::ops::Range;
@@ -34,7 +34,7 @@ impl HoldFinder {
         Self { bank, windows: Default::default() }
     }
 
-    /// Calls `visit` with each selected transfer of `release`. Releases must come in order.
+    /// Calls `visit` with each selected transfer of `release`.
     pub fn visit_transfers(
         &mut self,
         reader: &ActivityReader<'_>,
@@ -67,8 +67,10 @@ impl Window {
         sequence: u64,
     ) -> io::Result<()> {
         let channel = release.destination.index();
+        // A skipped hold ends after later ones.
+        let first_segment = if sequence < self.sequences.start { 0 } else { self.segment };
         let segment =
-            reader.find_segment(self.segment, |end| end.sent_counts[channel] > sequence)?;
+            reader.find_segment(first_segment, |end| end.sent_counts[channel] > sequence)?;
         let (first_sequence, start) = (segment.start.sent_counts[channel], &segment.start);
         (self.segment, self.sequences) = (segment.index, first_sequence..first_sequence);
         self.holds.clear();

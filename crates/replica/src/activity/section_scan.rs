@@ -27,7 +27,7 @@ pub(super) struct ItemFilter<'a> {
     pub account: AccountId,
     /// Present in the section of the open holds.
     pub resolved_counts: Option<ChannelCounts>,
-    /// Tells which holds below those counts were skipped. Such a hold never ends.
+    /// Tells which holds below those counts were skipped.
     pub view: &'a RegionView,
     /// The last block of the statement.
     pub last_height: u64,
@@ -54,9 +54,8 @@ impl ItemFilter<'_> {
             && entry.get_movement().is_some()
             && self.resolved_counts.is_none_or(|counts| {
                 let is_open = |(destination, sequence): (RegionId, u64)| {
-                    let channel = self.view.channels.get(destination.index());
                     sequence >= counts[destination.index()]
-                        || channel.is_some_and(|it| it.closure.is_skipped(sequence))
+                        || self.view.is_skipped_at(destination, sequence, self.last_height)
                 };
                 entry.kind == EntryKind::Hold && entry.hold.is_some_and(is_open)
             })

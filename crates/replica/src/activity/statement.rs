@@ -11,7 +11,7 @@ use zledger_types::service::{
     AccountEntry, Direction, StatementCursor, StatementEntry, StatementPage, StatementQuery,
     StatementSection,
 };
-use zledger_types::{AccountId, Currency, Tally};
+use zledger_types::{AccountId, Currency, RegionId, Tally};
 
 use super::entries::{visit_activity, visit_entries};
 use super::reader::MAX_PAGE_WEIGHT;
@@ -117,8 +117,9 @@ impl ActivityReader<'_> {
             visit_activity(&*block?, |activity| activity.update_resolved_counts(&mut counts));
         }
         let mut prefixes = counts;
-        for (prefix, channel) in prefixes.iter_mut().zip(&self.get_view().channels) {
-            *prefix = channel.closure.get_resolved_prefix(*prefix).min(*prefix);
+        for (destination, prefix) in (0..).map(RegionId).zip(&mut prefixes) {
+            let skipped = self.get_view().find_first_skipped_at(destination, cursor.last_height);
+            *prefix = skipped.map_or(*prefix, |sequence| sequence.min(*prefix));
         }
         let oldest = self.find_segment(0, |end| {
             end.sent_counts.iter().zip(&prefixes).any(|(sent, resolved)| sent > resolved)

@@ -54,9 +54,10 @@ impl Delivery {
                 let deadlines_ms = holds.iter().filter_map(|hold| hold.transfer.deadline_ms);
                 (DeliveryKind::Expiry, deadlines_ms.collect())
             }
-            Command::DeliverOutcomes(source, _) | Command::DeliverPlannedOutcomes(source, ..) => {
-                (DeliveryKind::Outcomes(*source), Vec::new())
-            }
+            Command::DeliverOutcomes(source, _)
+            | Command::DeliverPlannedOutcomes(source, ..)
+            | Command::DeliverLateOutcomes(source, ..)
+            | Command::ApplyVerdict(source, _) => (DeliveryKind::Outcomes(*source), Vec::new()),
             Command::DeliverFinalOutcomes(certified, ..) => {
                 (DeliveryKind::Outcomes(certified.head.region), Vec::new())
             }

@@ -46,7 +46,8 @@ impl DebitQuery {
         self.next_call_us = now_us + CALL_INTERVAL_US;
         let regions = context.genesis.region_ids().filter(|&it| it != context.region());
         for region in regions.filter(|&it| needs_answer(it)) {
-            // An alarm is permanent, so no answer can arrive. Flagged payments ignore the list.
+            // No answer can arrive before a readmission, which removes the empty list. Flagged
+            // payments ignore the list.
             if [region, context.region()].iter().any(|it| view.peers[it.index()].alarm.is_some()) {
                 record_banks(region, Vec::new());
                 continue;

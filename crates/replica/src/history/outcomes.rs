@@ -79,7 +79,8 @@ impl History {
         Ok(EarlierCheckpoint { checkpoint: self.read_checkpoint(number)?, path })
     }
 
-    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
+    /// Returns the outcome batch at `index` of those that were applied from `peer`.
+    pub(crate) fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
         let copy = &self.files.peers[peer.index()].received_outcomes;
         Ok(OutcomeBatch::decode(&copy.read_verified_record(index)?)?)
     }

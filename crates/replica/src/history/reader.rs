@@ -422,12 +422,22 @@ impl<'a> HistoryReader<'a> {
         if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
             return Ok(None);
         }
-        let position = resolutions.find(sequence, &mut self.resolution_hints[peer])?.position;
         let create_mismatch_error = || {
             let message =
                 format!("derived-resolutions-{peer} has a wrong position for hold {sequence}");
             io::Error::new(io::ErrorKind::InvalidData, message)
         };
+        let destination = transfer.credit_account.region();
+        let position =
+            match self.view.administration.readmissions.find_late_height(destination, sequence) {
+                Some(height) => {
+                    let block = self.read_block(Position { height, index: 0 })?;
+                    block
+                        .locate_resolution(destination, sequence)
+                        .ok_or_else(create_mismatch_error)?
+                }
+                None => resolutions.find(sequence, &mut self.resolution_hints[peer])?.position,
+            };
         if !(1..=self.history.get_height()).contains(&position.height) {
             return Err(create_mismatch_error());
         }

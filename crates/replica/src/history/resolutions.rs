@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_storage::{ArrayFile, Disk};
-use zledger_types::{Event, Hash, Position, RegionId};
+use zledger_types::{Command, Event, Hash, Position, RegionId};
 
 use super::{ExecutedBlock, pack_position, unpack_position};
 
@@ -15,7 +15,8 @@ use super::{ExecutedBlock, pack_position, unpack_position};
 const RECENT_ITEM_COUNTS: [u64; 3] = [16, 128, 1024];
 
 /// One item per release, refund or skip event of one channel: the sequence number after the holds that
-/// it resolves, then its position. Holds are resolved in order, so the items are sorted.
+/// it resolves, then its position. The items are sorted, because the file omits the
+/// [late endings](zledger_types::LateEnding), and all other holds are resolved in order.
 #[derive(Clone)]
 pub(crate) struct Resolutions(ArrayFile<17>);
 
@@ -36,8 +37,31 @@ pub(crate) struct Resolution {
 }
 
 impl ExecutedBlock {
-    /// Returns the destination, the end sequence and the resolution of each release, refund and skip.
+    /// Returns the destination, the end sequence and the resolution of each release, refund and skip
+    /// that is no late ending.
     pub fn list_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
+        let mut resolutions = self.list_all_resolutions();
+        for (command, result) in self.block.commands.iter().zip(&self.record.results.commands) {
+            let (Command::DeliverLateOutcomes(peer, ..) | Command::ApplyVerdict(peer, _)) = command
+            else {
+                continue;
+            };
+            for run in result.get_runs().iter().filter(|run| run.was_skipped) {
+                let sequences = run.outcomes.get_sequences();
+                resolutions.retain(|it| it.0 != *peer || !sequences.contains(&(it.1 - 1)));
+            }
+        }
+        resolutions
+    }
+
+    /// Returns the position of the event that can have ended the hold `sequence` for `destination`.
+    pub fn locate_resolution(&self, destination: RegionId, sequence: u64) -> Option<Position> {
+        let resolutions = self.list_all_resolutions().into_iter();
+        let later = resolutions.filter(|it| it.0 == destination && it.1 > sequence);
+        later.min_by_key(|it| it.1).map(|it| it.2.position)
+    }
+
+    fn list_all_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
         let mut resolutions = Vec::new();
         self.visit_events(|index, event| {
             let position = Position { height: self.height(), index };

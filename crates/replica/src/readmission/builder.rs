@@ -21,13 +21,15 @@ pub(super) struct BlockBuilder<'a, O> {
     term: u64,
     /// The packed time of the next blocks, or 0.
     time_ms: u64,
+    /// The time epoch that the last repeated reset has started.
+    reset_epoch: Option<u16>,
     entries: Vec<Entry>,
 }
 
 impl<'a, O: Outbox> BlockBuilder<'a, O> {
     pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O, last: &Entry, serial: u32) -> Self {
         let term = create_restore_entry(last, serial, Vec::new(), &[]).term;
-        Self { ledger, outbox, term, time_ms: 0, entries: Vec::new() }
+        Self { ledger, outbox, term, time_ms: 0, reset_epoch: None, entries: Vec::new() }
     }
 
     pub fn into_entries(self) -> Vec<Entry> {
@@ -35,7 +37,15 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
     }
 
     pub fn set_time(&mut self, unix_ms: u64) {
-        self.time_ms = LedgerTime { unix_ms, ..LedgerTime::unpack(self.ledger.time_ms()) }.pack();
+        let epoch = self.reset_epoch.unwrap_or(LedgerTime::unpack(self.ledger.time_ms()).epoch);
+        self.time_ms = LedgerTime { epoch, unix_ms }.pack();
+    }
+
+    /// Lets the next [`Self::set_time`] go back.
+    pub fn reset_time(&mut self) -> io::Result<()> {
+        self.push_step(RebuildStep::ResetTime)?;
+        self.reset_epoch = Some(self.ledger.administration().time_epoch);
+        Ok(())
     }
 
     pub fn push_step(&mut self, step: RebuildStep) -> io::Result<()> {

@@ -26,6 +26,7 @@ pub struct EvidenceCollector {
     base_sendable_count: u64,
     base_flows: BTreeMap<Currency, Flows>,
     base_height: u64,
+    base_epoch: u32,
     membership: Arc<Membership>,
     statement: Option<Box<ChannelStatement>>,
     /// The peer's last block that was not read.
@@ -40,6 +41,14 @@ pub struct EvidenceCollector {
     pub(super) received_outcomes: VecDeque<OutcomeBatch>,
     /// The peer's channel batches that the backup has not applied.
     pub(super) sent_outcomes: Vec<OutcomeBatch>,
+    /// The reasons of the peer's cancelled holds that no applied channel batch has refused.
+    cancellations: BTreeMap<u64, Reason>,
+    /// The endings that final heads and verdicts gave to the peer's holds, by their end sequence.
+    final_outcomes: BTreeMap<u64, OutcomeBatch>,
+    /// The number of holds in `final_outcomes`.
+    final_count: u64,
+    /// Whether the peer has recorded a final head at a height of the backup, and not of an earlier epoch.
+    pub(super) has_final_head_in_base: bool,
 }
 
 impl EvidenceCollector {
@@ -52,6 +61,7 @@ impl EvidenceCollector {
             base_sendable_count: view.channels[peer.index()].cancellations.sendable_count,
             base_flows: view.channels[peer.index()].flows.clone(),
             base_height: view.height,
+            base_epoch: view.administration.readmissions.get_epoch(view.membership.region),
             membership: view.membership,
             statement: None,
             next_height: 0,
@@ -60,6 +70,10 @@ impl EvidenceCollector {
             received_holds: VecDeque::new(),
             received_outcomes: VecDeque::new(),
             sent_outcomes: Vec::new(),
+            cancellations: BTreeMap::new(),
+            final_outcomes: BTreeMap::new(),
+            final_count: 0,
+            has_final_head_in_base: false,
         }
     }
 
@@ -75,7 +89,9 @@ impl EvidenceCollector {
             self.received_holds.front().map(|channel_batch| channel_batch.first_sequence);
         let first_outcome =
             self.received_outcomes.front().map(|channel_batch| channel_batch.first_sequence);
-        if first_sent.max(first_outcome.unwrap_or(summary.resolved_count)) > self.base.decided_count
+        if first_sent.max(first_outcome.unwrap_or(statement.streamed_count))
+            > self.base.decided_count
+            || self.final_count < statement.final_count
             || first_hold.unwrap_or(summary.decided_count) > self.base_sendable_count
             || self.base_heads.is_empty() && self.find_lost_head().is_some() && self.next_height > 0
         {
@@ -123,17 +139,39 @@ impl EvidenceCollector {
     /// Returns the peer's holds that the lost blocks may have decided, and whose outcome neither
     /// the backup nor the peer has.
     pub(super) fn get_unapplied_sequences(&self) -> Range<u64> {
-        let start = self.base.decided_count.max(self.get_summary().resolved_count);
+        let start = self.base.decided_count.max(self.get_statement().streamed_count);
         start..self.get_statement().sendable_count
     }
 
-    /// Iterates over the sums of the credited holds below [`Self::get_unapplied_sequences`].
-    pub(super) fn list_known_credits(&self) -> impl Iterator<Item = (Currency, Tally)> {
-        let is_applied = self.get_summary().resolved_count >= self.base.decided_count;
-        let flows = if is_applied { &self.get_summary().flows } else { &self.base_flows };
-        (flows.iter()).map(move |(&currency, flow)| {
-            (currency, if is_applied { flow.released } else { flow.credited })
-        })
+    /// Returns the sums of the credited holds below [`Self::get_unapplied_sequences`].
+    pub(super) fn sum_known_credits(&self) -> Option<BTreeMap<Currency, Tally>> {
+        if self.get_statement().streamed_count < self.base.decided_count {
+            return Some(
+                self.base_flows.iter().map(|(&key, flows)| (key, flows.credited)).collect(),
+            );
+        }
+        let flows = self.get_summary().flows.iter();
+        let mut sums = BTreeMap::from_iter(flows.map(|(&key, flows)| (key, flows.released)));
+        for (hold, _) in self.list_sent_holds(self.get_unapplied_sequences()) {
+            if self.find_final_outcome(hold.sequence) == Some(None) {
+                let sum = sums.get_mut(&hold.transfer.currency)?;
+                *sum = sum.checked_sub(Tally { count: 1, amount: hold.transfer.amount.into() })?;
+            }
+        }
+        Some(sums)
+    }
+
+    /// Returns the reason why the peer cancelled its hold `sequence`, whose outcome it has not applied.
+    pub(super) fn find_cancellation(&self, sequence: u64) -> Option<Reason> {
+        self.cancellations.get(&sequence).copied()
+    }
+
+    /// Returns the refusal that the peer's hold `sequence` must get, if a final head or a verdict
+    /// has ended it.
+    pub(super) fn find_final_outcome(&self, sequence: u64) -> Option<Option<Reason>> {
+        let (_, outcomes) = self.final_outcomes.range(sequence + 1..).next()?;
+        (outcomes.first_sequence <= sequence)
+            .then(|| self.find_cancellation(sequence).or(outcomes.find_refusal(sequence)))
     }
 
     /// Iterates over the payees and reasons of the refusals that the peer has and the backup lacks.
@@ -205,6 +243,10 @@ impl EvidenceCollector {
         cut.iter()
             .try_for_each(|certified| certified.verify(&genesis))
             .map_err(io::Error::other)?;
+        let own_side = self.get_head().channels.get(self.peer.index());
+        require(own_side.is_some_and(|side| !side.is_stopped), || {
+            format!("an alarm has stopped {name} too, so its records may be incomplete")
+        })?;
         let approved =
             self.get_head().find_epoch_start(request.region).map(|start| (start.epoch, start.base));
         require(approved == Some((request.epoch, request.base)), || {
@@ -222,6 +264,17 @@ impl EvidenceCollector {
     fn add_traffic(&mut self, traffic: ChannelTraffic) {
         self.add_heads(traffic.recorded_heads);
         self.next_height = traffic.first_height - 1;
+        let streamed_count = self.get_statement().streamed_count;
+        let cancellations = traffic.cancellations.into_iter();
+        self.cancellations.extend(cancellations.filter(|it| it.0 >= streamed_count));
+        for outcomes in traffic.final_outcomes.iter().filter(|it| it.get_end() > streamed_count) {
+            let outcomes =
+                outcomes.slice(outcomes.first_sequence.max(streamed_count)..outcomes.get_end());
+            self.final_count += u64::from(outcomes.count);
+            self.final_outcomes.insert(outcomes.get_end(), outcomes);
+        }
+        self.has_final_head_in_base |= (traffic.final_heads.iter())
+            .any(|&(epoch, height)| epoch >= self.base_epoch && height <= self.base_height);
         let undecided = self.base.decided_count..self.get_statement().sendable_count;
         let sent = traffic
             .sent_holds

@@ -52,7 +52,7 @@ pub(super) fn repeat_decisions(
     receipts: &ReceiptOutcomes<'_>,
 ) -> io::Result<()> {
     let (peer, decided_count) = (evidence.peer, evidence.base.decided_count);
-    if evidence.get_summary().resolved_count < decided_count {
+    if evidence.get_statement().streamed_count < decided_count {
         return Ok(());
     }
     for channel_batch in &evidence.received_outcomes {
@@ -96,8 +96,8 @@ pub(super) fn decide_unapplied_holds(
             .transpose()?;
         let mut deliveries = Vec::new();
         for &(_, &(ref hold, time_ms)) in run {
-            let cancellation = evidence.get_statement().masks.find_reason(hold.sequence);
-            let known = (is_recovered || cancellation.is_some()).then_some(cancellation);
+            let cancellation = evidence.find_cancellation(hold.sequence);
+            let known = credits.find_outcome(hold).or(cancellation.map(Some));
             let refund = (verdict == Some(HoldVerdict::Refund)).then_some(Some(Reason::Cancelled));
             let outcome = receipts.find_outcome(hold, known)?.or(refund);
             let (is_dictated, refusal) = (outcome.is_some(), outcome.flatten());

@@ -5,6 +5,7 @@
 //! [restore entry](crate::create_restore_entry) to the backup's log on every host.
 
 mod builder;
+mod endings;
 mod evidence;
 mod funding;
 mod incoming;
@@ -95,9 +96,12 @@ pub fn plan_readmission(
         .map(|certified| get_unix_ms(certified.head.time_ms))
         .fold(options.time_ms, u64::min);
 
+    let base = ledger.get_view();
+    endings::require_base_before_closure(&base, peers)?;
     let mut builder = BlockBuilder::new(ledger, outbox, last, options.serial);
     builder.push_step(RebuildStep::Begin(request.clone(), *operator))?;
     record_heads(&mut builder, peers, &cut)?;
+    endings::abandon_undecided_holds(&mut builder, &base, peers)?;
     let receipts = incoming::record_receipts(&mut builder, genesis, options)?;
     peers
         .iter()
@@ -108,6 +112,7 @@ pub fn plan_readmission(
     let mut channel_batch_counts = vec![0; genesis.regions().len()];
     for evidence in peers {
         let credits = ProvenCredits::new(evidence, peers);
+        endings::check_base_decisions(&mut builder, evidence, &base)?;
         incoming::decide_unapplied_holds(&mut builder, evidence, &credits, &receipts, options)?;
         outgoing::cancel_unsent_holds(&mut builder, evidence)?;
         channel_batch_counts[evidence.peer.index()] = evidence.get_summary().holds.size;

@@ -5,8 +5,7 @@ use std::io;
 
 use zledger_types::service::{ReturnCursor, Status, TransferRecord};
 use zledger_types::{
-    Currency, Event, Head, NumberedHold, Position, Reason, Receipt, RegionId, Tally, Transfer,
-    TransferId,
+    Event, Head, NumberedHold, Position, Reason, Receipt, RegionId, Transfer, TransferId,
 };
 
 use super::{EvidenceCollector, require};
@@ -62,7 +61,16 @@ impl<'a> ProvenCredits<'a> {
 
     /// Returns whether the outcome of `hold` needs no receipt and no verdict.
     pub fn has_outcome(&self, hold: &NumberedHold) -> bool {
-        hold.sequence < self.certified_end || self.returns.has_return_of(&hold.transfer)
+        self.find_outcome(hold).is_some()
+    }
+
+    /// Returns the refusal of `hold`, if the chains imply its outcome. The source's own ending comes
+    /// first, because its bank has acted on it.
+    pub fn find_outcome(&self, hold: &NumberedHold) -> Option<Option<Reason>> {
+        self.evidence.find_final_outcome(hold.sequence).or_else(|| {
+            (hold.sequence < self.certified_end || self.returns.has_return_of(&hold.transfer))
+                .then(|| self.evidence.find_cancellation(hold.sequence))
+        })
     }
 
     pub fn list_indeterminate_holds(self) -> impl Iterator<Item = &'a NumberedHold> {
@@ -77,9 +85,9 @@ fn find_certified_end(evidence: &EvidenceCollector, head: &Head) -> Option<u64> 
     let (side, sequences) =
         (head.channels.get(evidence.peer.index())?, evidence.get_unapplied_sequences());
     (sequences.start < side.decided_count && side.decided_count <= sequences.end).then_some(())?;
-    let mut expected: BTreeMap<Currency, Tally> = evidence.list_known_credits().collect();
+    let mut expected = evidence.sum_known_credits()?;
     for (hold, _) in evidence.list_sent_holds(sequences.start..side.decided_count) {
-        if evidence.get_statement().masks.find_reason(hold.sequence).is_none() {
+        if evidence.find_cancellation(hold.sequence).is_none() {
             expected.entry(hold.transfer.currency).or_default().record(hold.transfer.amount);
         }
     }

@@ -6,13 +6,15 @@ use zledger_state::Outbox;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Command, Control, HoldBatch, LinkState, NumberedHold, Reason, RebuildStep, Request, Stream,
-    Transfer,
+    Transfer, get_unix_ms,
 };
 
 use super::{Advances, BlockBuilder, EvidenceCollector, require_agreement};
 
 /// Consecutive holds of one channel batch that have the same time.
 struct Run<'a> {
+    /// The number of times that the channel's time has decreased since the backup.
+    reset_count: u32,
     time_ms: u64,
     evidence: &'a EvidenceCollector,
     starts_channel_batch: bool,
@@ -20,19 +22,18 @@ struct Run<'a> {
     holds: Vec<(u64, &'a Transfer)>,
 }
 
-/// Splits the channel batches that a peer has received. The time can decrease after a reset, but
-/// the order within one channel must not change, so no run has an earlier time than the last.
-fn list_runs(evidence: &EvidenceCollector) -> Vec<Run<'_>> {
-    let mut runs = Vec::<Run<'_>>::new();
+/// Splits the lost holds that a peer has received. `base_time_ms` is the backup's last Unix time.
+fn list_runs(evidence: &EvidenceCollector, base_time_ms: u64) -> Vec<Run<'_>> {
+    let (mut runs, mut reset_count, mut previous_ms) = (Vec::<Run<'_>>::new(), 0, base_time_ms);
     for channel_batch in &evidence.received_holds {
-        for (index, hold) in
-            (channel_batch.first_sequence..).zip(&channel_batch.transfers).enumerate()
-        {
-            let time_ms =
-                channel_batch.get_time_ms(index).max(runs.last().map_or(0, |run| run.time_ms));
+        let holds = (channel_batch.first_sequence..).zip(&channel_batch.transfers).enumerate();
+        for (index, hold) in holds.filter(|(_, hold)| hold.0 >= evidence.base.sent_count) {
+            let time_ms = channel_batch.get_time_ms(index);
+            reset_count += u32::from(time_ms < std::mem::replace(&mut previous_ms, time_ms));
             match runs.last_mut().filter(|run| index > 0 && run.time_ms == time_ms) {
                 Some(run) => run.holds.push(hold),
                 None => runs.push(Run {
+                    reset_count,
                     time_ms,
                     evidence,
                     starts_channel_batch: index == 0,
@@ -53,15 +54,18 @@ pub(super) fn repeat_holds(
 ) -> io::Result<()> {
     let peers =
         || peers.iter().filter(|peer| peer.get_summary().decided_count >= peer.base.sent_count);
-    let mut runs: Vec<_> = peers().flat_map(list_runs).collect();
-    runs.sort_by_key(|run| run.time_ms);
-    for Run { time_ms, evidence, starts_channel_batch, holds } in runs {
-        let (peer, sent_count) = (evidence.peer, evidence.base.sent_count);
-        if starts_channel_batch && holds[0].0 >= sent_count {
-            builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Holds))?;
+    let base_time_ms = get_unix_ms(builder.ledger.time_ms());
+    let mut runs: Vec<_> = peers().flat_map(|peer| list_runs(peer, base_time_ms)).collect();
+    runs.sort_by_key(|run| (run.reset_count, run.time_ms));
+    let mut previous_count = 0;
+    for Run { reset_count, time_ms, evidence, starts_channel_batch, holds: lost } in runs {
+        if starts_channel_batch {
+            builder.push_step(RebuildStep::CloseChannelBatch(evidence.peer, Stream::Holds))?;
+        }
+        if reset_count > std::mem::replace(&mut previous_count, reset_count) {
+            builder.reset_time()?;
         }
         builder.set_time(time_ms);
-        let lost: Vec<_> = holds.into_iter().filter(|hold| hold.0 >= sent_count).collect();
         builder.open_missing_accounts(
             lost.iter().map(|(_, transfer)| (transfer.debit_account, transfer.currency)),
         )?;
@@ -128,8 +132,16 @@ pub(super) fn resolve_holds(
         builder.push_signing_point()?;
     }
     builder.push_control(Control::SetLinkState(peer, evidence.base.link))?;
-    for channel_batch in &evidence.sent_outcomes {
-        builder.push_commands(vec![Command::DeliverOutcomes(peer, channel_batch.clone())])?;
+    // The backup may precede the late outcomes of an earlier readmission of the peer.
+    let closure = builder.ledger.get_view().channels.swap_remove(peer.index()).closure;
+    let cursor = closure.get_cursor(evidence.base.resolved_count);
+    for (index, outcomes) in
+        (evidence.base.delivered_outcome_batches..).zip(&evidence.sent_outcomes)
+    {
+        builder.push_commands(vec![match outcomes.first_sequence < cursor {
+            true => Command::DeliverLateOutcomes(peer, index, outcomes.clone()),
+            false => Command::DeliverOutcomes(peer, outcomes.clone()),
+        }])?;
     }
     let own = builder.ledger.summarize_channel(peer);
     let cursors =

@@ -150,6 +150,15 @@ impl Fixture {
         Self { genesis, lost, peer }
     }
 
+    fn send_lost_hold(&mut self, id: u8, time_ms: u64) {
+        self.lost.execute(Block { time_ms, ..Block::default() });
+        self.lost.submit(Request::Transfer(Transfer {
+            debit_account: create_account(SG, 2),
+            credit_account: create_account(FRA, 2),
+            ..create_payment(id, 1, 1)
+        }));
+    }
+
     fn collect_evidence(&mut self, backup: &Ledger) -> EvidenceCollector {
         let head = self.peer.certify_head(2000);
         let view = self.peer.ledger.get_view();
@@ -162,7 +171,9 @@ impl Fixture {
             delivered_hold_batches: view.peers[SG.index()].delivered_hold_batches,
             received_outcomes: zledger_merkle::Frontier::default().head(),
             sendable_count: channel.cancellations.sendable_count,
-            masks: channel.cancellations.masks.clone(),
+            streamed_count: 0,
+            final_count: view.peers[SG.index()].resolved_count,
+            alarm_epoch: view.administration.readmissions.find_last_alarm_epoch(SG),
         };
         let outcomes = self.peer.outbox.get_channel_batches(SG, Stream::Outcomes).iter();
         let outcomes = Vec::from_iter(outcomes.map(|bytes| OutcomeBatch::decode(bytes).unwrap()));
@@ -178,14 +189,16 @@ impl Fixture {
         collector
     }
 
-    /// Readmits `sg` from before its first delivery, and applies its outcomes in `fra`. Returns the
-    /// indeterminate sequence numbers, and the balances of `sg` and `fra`.
-    fn readmit(mut self, verdict: Option<HoldVerdict>) -> (Vec<u64>, [[(u64, u64); 2]; 2]) {
-        let [mut planned, mut restored] = [SG; 2].map(|region| Chain::new(&self.genesis, region));
-        let (base, attestation) = (planned.ledger.get_block_tree(), "stopped".into());
+    /// Approves the readmission from `backup`. Returns the rebuild blocks, and their evidence.
+    fn plan_rebuild(
+        &mut self,
+        backup: &mut Chain,
+        verdict: Option<HoldVerdict>,
+    ) -> io::Result<(Vec<Entry>, [EvidenceCollector; 1])> {
+        let (base, attestation) = (backup.ledger.get_block_tree(), "stopped".into());
         let request = ReadmissionRequest { region: SG, epoch: 1, base, attestation };
         self.peer.administer(AdminAction::ApproveReadmission(request.clone()));
-        let peers = [self.collect_evidence(&planned.ledger)];
+        let peers = [self.collect_evidence(&backup.ledger)];
         let options = RebuildOptions {
             request,
             operator: Default::default(),
@@ -195,10 +208,16 @@ impl Fixture {
             time_ms: 2000,
             serial: 1,
         };
-        let (Chain { ledger, outbox, .. }, last) = (&mut planned, Entry::default());
-        for entry in
-            plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options).unwrap()
-        {
+        let (Chain { ledger, outbox, .. }, last) = (backup, Entry::default());
+        Ok((plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options)?, peers))
+    }
+
+    /// Readmits `sg` from before its first delivery, and applies its outcomes in `fra`. Returns the
+    /// indeterminate sequence numbers, and the balances of `sg` and `fra`.
+    fn readmit(mut self, verdict: Option<HoldVerdict>) -> (Vec<u64>, [[(u64, u64); 2]; 2]) {
+        let [mut planned, mut restored] = [SG; 2].map(|region| Chain::new(&self.genesis, region));
+        let (entries, peers) = self.plan_rebuild(&mut planned, verdict).unwrap();
+        for entry in entries {
             restored.execute(decode_block(&entry).unwrap());
         }
         let sent = restored.outbox.get_channel_batches(FRA, Stream::Holds).iter();
@@ -252,14 +271,42 @@ fn holds_beyond_the_lost_head_stay_indeterminate() {
 fn rebuilt_holds_keep_their_times_within_one_channel_batch() {
     let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
     for (id, time_ms) in [(1, 100), (2, 100), (3, 1700)] {
-        fixture.lost.execute(Block { time_ms, ..Block::default() });
-        fixture.lost.submit(Request::Transfer(Transfer {
-            debit_account: create_account(SG, 2),
-            credit_account: create_account(FRA, 2),
-            ..create_payment(id, 1, 1)
-        }));
+        fixture.send_lost_hold(id, time_ms);
     }
     fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
     assert_eq!(fixture.peer.traffic.received_holds[0].time_changes.len(), 1);
     assert_eq!(fixture.readmit(None), (vec![], [[(1100, 0), (700, 0)], [(900, 0), (1300, 0)]]));
+}
+
+#[test]
+fn rebuilt_holds_keep_a_time_that_a_lost_reset_has_decreased() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    fixture.send_lost_hold(1, 900_000);
+    fixture.lost.administer(AdminAction::ResetTime);
+    fixture.send_lost_hold(2, LedgerTime { epoch: 1, unix_ms: 100 }.pack());
+    fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+    assert_eq!(fixture.peer.traffic.received_holds[0].get_time_ms(1), 100);
+    assert_eq!(fixture.readmit(None), (vec![], [[(1100, 0), (800, 0)], [(900, 0), (1200, 0)]]));
+}
+
+/// `fra` refunds by its operator's verdict a hold that the backup has credited.
+#[test]
+fn backup_whose_decision_contradicts_a_final_outcome_is_refused() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
+    let (ending, justification) = (HoldEnding::Refund, "test".into());
+    let verdict = ChannelVerdict { destination: SG, ending, exceptions: Vec::new(), justification };
+    let peer = &mut fixture.peer;
+    peer.execute(Block {
+        commands: vec![Command::Control(Control::RaiseAlarm(alarm.into()))],
+        ..Block::default()
+    });
+    peer.administer(AdminAction::DecideHolds(verdict));
+    let block = Block { commands: vec![Command::ApplyVerdict(SG, 1)], ..Block::default() };
+    let outcomes = peer.execute(block).results.commands[0].get_runs()[0].outcomes.clone();
+    peer.traffic.final_outcomes.push(outcomes);
+
+    let mut backup = std::mem::replace(&mut fixture.lost, Chain::new(&fixture.genesis, SG));
+    let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
+    assert!(error.contains("disagree on the outcome of its hold 0"), "{error}");
 }

@@ -39,6 +39,17 @@ impl<P: Ports> Service<P> {
         }
         let is_new =
             request.epoch > self.get_administration().readmissions.get_epoch(request.region);
+        // A stopped region gives no usable evidence, so no rebuild could follow the approval.
+        let view = self.context.history.get_view();
+        let is_stopped = |region: &RegionId| view.peers[region.index()].alarm.is_some();
+        let mut others = self.context.genesis.region_ids().filter(|&it| it != request.region);
+        if let Some(stopped) = others.find(is_stopped).filter(|_| is_new) {
+            return Err(ServiceError::Unsupported(format!(
+                "an alarm has stopped {} too, and a readmission needs the intact history of every \
+                 other region; end the open holds with `zledger admin decide-holds`",
+                self.context.genesis.get_region_name(stopped)
+            )));
+        }
         let has_contact = |link: &LinkStatus| {
             link.state.get_send_limit().is_none()
                 || link.rtt_ms.or(link.detour.and_then(|detour| detour.rtt_ms)).is_some()
@@ -112,6 +123,12 @@ impl<P: Ports> Service<P> {
             }
         };
         let (peer, files) = (&view.peers[region.index()], &history.files.peers[region.index()]);
+        let streamed_count = match peer.delivered_outcome_batches.checked_sub(1) {
+            Some(index) => {
+                self.read_history(1, |_| history.read_outcomes(region, index))?.get_end()
+            }
+            None => 0,
+        };
         Ok(EvidencePage::Statement(Box::new(ChannelStatement {
             cut,
             members: view.membership.history.clone(),
@@ -121,7 +138,9 @@ impl<P: Ports> Service<P> {
                 compute_tree_head(&files.received_outcomes.tree, peer.delivered_outcome_batches)
             })?,
             sendable_count: cancellations.sendable_count,
-            masks: cancellations.masks.clone(),
+            streamed_count,
+            final_count: peer.resolved_count - streamed_count,
+            alarm_epoch: view.administration.readmissions.find_last_alarm_epoch(region),
         })))
     }
 }
@@ -161,13 +180,23 @@ fn read_traffic(history: &History, region: RegionId, last_height: u64) -> io::Re
 fn add_block(traffic: &mut ChannelTraffic, block: &ExecutedBlock, region: RegionId) {
     let time_ms = get_unix_ms(block.record.header.time_ms);
     block.visit_events(|_, event| {
-        if let Event::Request { outcome: Outcome::Held { sequence }, .. } = event
-            && let Some(transfer) = event.get_transfer()
-            && transfer.credit_account.region() == region
-        {
-            traffic
-                .sent_holds
-                .push((NumberedHold { sequence, transfer: transfer.clone() }, time_ms));
+        let transfer = event.get_transfer().filter(|it| it.credit_account.region() == region);
+        match (&event, transfer) {
+            (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) => {
+                let hold = NumberedHold { sequence, transfer: transfer.clone() };
+                traffic.sent_holds.push((hold, time_ms));
+            }
+            (&Event::Cancellation { sequence, reason, .. }, Some(_)) => {
+                traffic.cancellations.push((sequence, reason));
+            }
+            (Event::Control(control), _) => {
+                if let Control::RecordFinalHead(certified) = &**control
+                    && certified.head.region == region
+                {
+                    traffic.final_heads.push((certified.head.get_epoch(), certified.head.height()));
+                }
+            }
+            _ => {}
         }
     });
     for (command, result) in block.block.commands.iter().zip(&block.record.results.commands) {
@@ -177,6 +206,15 @@ fn add_block(traffic: &mut ChannelTraffic, block: &ExecutedBlock, region: Region
                 && peer == region =>
             {
                 traffic.received_holds.push(channel_batch.clone())
+            }
+            Command::DeliverFinalOutcomes(certified, outcomes, _)
+                if certified.head.region == region =>
+            {
+                traffic.final_outcomes.push(outcomes.clone())
+            }
+            Command::ApplyVerdict(peer, _) if *peer == region => {
+                let runs = result.get_runs().iter();
+                traffic.final_outcomes.extend(runs.map(|run| run.outcomes.clone()))
             }
             _ if let Some((peer, channel_batch)) = command.get_outcomes()
                 && peer == region =>

@@ -40,8 +40,11 @@ impl Unsent {
         }
     }
 
-    pub fn add_signing_point(&mut self, version: ProtocolVersion) {
-        let limit = self.send_limit.filter(|_| version >= ProtocolVersion::V2).unwrap_or(u64::MAX);
+    pub fn add_signing_point(&mut self, version: ProtocolVersion, is_stopped: bool) {
+        let limit = self
+            .send_limit
+            .filter(|_| version >= ProtocolVersion::V2 && !is_stopped)
+            .unwrap_or(u64::MAX);
         if self.open.is_some_and(|first_sequence| first_sequence < limit) {
             self.close_channel_batch(version);
         }

@@ -39,6 +39,10 @@ pub(super) struct Chain {
     pub approved_epochs: [u32; zledger_types::MAX_REGION_COUNT],
     /// The regions of whose approved epoch no head is recorded yet.
     pub closed_regions: BTreeSet<RegionId>,
+    /// The regions about which it has an alarm.
+    pub stopped_regions: BTreeSet<RegionId>,
+    /// The height of each region's recorded head.
+    pub recorded_heights: [u64; zledger_types::MAX_REGION_COUNT],
 }
 
 /// A request that has a key.
@@ -81,6 +85,10 @@ impl Events {
 impl Checker {
     /// Checks an entry that a replica of `region` treats as committed.
     pub fn check_entry(&mut self, region: RegionId, entry: &Entry) -> Verdict {
+        if self.is_rolled_back(region) {
+            self.observe_rolled_back_entry(region, entry);
+            return Ok(());
+        }
         let entries = &mut self.chains[region.index()].entries;
         let Entry { index, term, ref payload, .. } = *entry;
         if let Some(first) = entries.get(index as usize - 1) {
@@ -103,6 +111,9 @@ impl Checker {
     /// Checks a head that a replica is about to sign.
     pub fn check_head(&mut self, head: &Head) -> Verdict {
         let (region, height) = (head.region, head.height());
+        if self.is_rolled_back(region) {
+            return Ok(());
+        }
         let Some(signing_point) = self.chains[region.index()].signing_points.get_mut(&height)
         else {
             fail!(Accounting, "region {region} has a head at the non-signing height {height}");
@@ -123,6 +134,9 @@ impl Checker {
 
     /// Checks the accounts that a replica of `region` reports as changed at a signing point.
     pub fn check_changes(&self, region: RegionId, changes: &AccountChanges) -> Verdict {
+        if self.is_rolled_back(region) {
+            return Ok(());
+        }
         let mut actual = changes.clone();
         actual.accounts.sort_unstable_by_key(|account| account.id);
         let expected = self.chains[region.index()].signing_points.get(&changes.height);
@@ -153,7 +167,9 @@ impl Checker {
                 | Command::DeliverPackedHolds(peer, _)
                 | Command::DeliverOutcomes(peer, _)
                 | Command::DeliverPlannedOutcomes(peer, ..)
-                    if self.chains[region.index()].closed_regions.contains(peer) => {}
+                | Command::DeliverLateOutcomes(peer, ..)
+                    if self.chains[region.index()].closed_regions.contains(peer)
+                        || self.chains[region.index()].stopped_regions.contains(peer) => {}
                 Command::DeliverHolds(peer, holds) => {
                     self.deliver_holds(*peer, holds, &mut events)?
                 }
@@ -164,8 +180,20 @@ impl Checker {
                 | Command::DeliverPlannedOutcomes(peer, outcomes, _) => {
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
-                Command::DeliverFinalOutcomes(..) => {
-                    fail!(ExactlyOnce, "region {region} ended holds by a final head")
+                Command::DeliverFinalOutcomes(head, outcomes, skipped_count) => {
+                    self.deliver_final_outcomes((head, outcomes, *skipped_count), &mut events)?;
+                }
+                Command::DeliverLateOutcomes(peer, index, outcomes) => {
+                    self.deliver_late_outcomes((*peer, *index, outcomes), &mut events)?;
+                }
+                &Command::ApplyVerdict(peer, end) => self.apply_verdict(peer, end, &mut events),
+                Command::Control(Control::RecordFinalHead(head))
+                    if !self.chains[region.index()].stopped_regions.contains(&head.head.region) => {
+                }
+                Command::Control(control @ Control::RaiseAlarm(alarm)) => {
+                    if self.raise_alarm(region, alarm)? {
+                        events.push(&Event::Control(Cow::Borrowed(control)));
+                    }
                 }
                 Command::ExpireHolds(holds) => {
                     for hold in holds {
@@ -195,8 +223,10 @@ impl Checker {
             }
         }
         let version = self.get_version(region);
-        for channel in self.channels[region.index()].iter_mut().filter(|_| block.is_signing_point) {
-            channel.unsent.add_signing_point(version);
+        let channels = self.genesis.region_ids().zip(&mut self.channels[region.index()]);
+        for (peer, channel) in channels.filter(|_| block.is_signing_point) {
+            let is_stopped = self.chains[region.index()].stopped_regions.contains(&peer);
+            channel.unsent.add_signing_point(version, is_stopped);
             channel.signed_unsent = channel.unsent.clone();
         }
         self.chains[region.index()].append_header(BlockHeader {
@@ -264,6 +294,7 @@ impl Chain {
         if is_new {
             self.approved_epochs[region.index()] = epoch;
             self.closed_regions.insert(region);
+            self.stopped_regions.remove(&region);
         }
         is_new
     }

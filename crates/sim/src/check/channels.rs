@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use zledger_types::{
-    Event, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Outcome, OutcomeBatch, Position, Reason,
-    RegionId, Request, Transfer,
+    ChannelVerdict, Event, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Outcome, OutcomeBatch,
+    Position, Reason, RegionId, Request, Transfer,
 };
 
 use super::cancellations::Unsent;
 use super::chain::{Events, Record};
+use super::closure::FinalOutcome;
 use super::{Checker, Verdict, fail, require};
 use crate::coverage::Counter;
 
@@ -24,6 +25,9 @@ pub(super) struct Hold {
     pub resolution: Option<Position>,
     /// The cancellation or expiry, in the source's chain.
     pub cancellation: Option<(Position, Reason)>,
+    pub final_outcome: Option<FinalOutcome>,
+    /// Whether a rolled-back chain of the source has refunded it.
+    pub has_lost_refund: bool,
 }
 
 /// The holds from one region for another, by sequence number.
@@ -35,6 +39,13 @@ pub(super) struct Channel {
     pub signed_unsent: Unsent,
     /// The holds after `holds` that the source has lost, and the destination has decided.
     pub awaiting_rebuild: VecDeque<Hold>,
+    /// Whether a hold may have ended before an earlier one.
+    pub may_have_gaps: bool,
+    /// The destination refuses the holds below this.
+    pub abandoned_count: u64,
+    /// The number of the destination's outcome batches that the source has applied.
+    pub outcome_batch_count: u64,
+    pub verdict: Option<ChannelVerdict>,
 }
 
 impl Channel {
@@ -50,6 +61,8 @@ impl Channel {
             refusal,
             resolution: None,
             cancellation: None,
+            final_outcome: None,
+            has_lost_refund: false,
         });
         self.holds.len() as u64 - 1
     }
@@ -68,7 +81,10 @@ impl Channel {
 
     fn count_events(&self, height: u64, get_position: impl Fn(&Hold) -> Option<Position>) -> u64 {
         let is_covered = |hold: &Hold| get_position(hold).is_some_and(|at| at.height <= height);
-        self.holds.partition_point(is_covered) as u64
+        match self.may_have_gaps {
+            true => self.holds.iter().take_while(|hold| is_covered(hold)).count() as u64,
+            false => self.holds.partition_point(is_covered) as u64,
+        }
     }
 }
 
@@ -140,6 +156,7 @@ impl Checker {
         let balances = &mut self.chains[events.region.index()].balances;
         let dictated = self.rebuild.as_mut().and_then(|rebuild| rebuild.dictated_outcomes.take());
         balances.ignores_freezes = dictated.is_some();
+        let abandoned_count = if dictated.is_some() { 0 } else { channel.abandoned_count };
         let time_ms = if dictated.is_some() { 0 } else { events.time_ms };
         for (sequence, transfer) in (channel_batch.first_sequence..).zip(&channel_batch.transfers) {
             let hold = channel.holds.get_mut(sequence as usize);
@@ -161,7 +178,17 @@ impl Checker {
                 "{transfer:?} is delivered as {marked:?}, but its cancellation is {:?}",
                 hold.cancellation
             );
-            let refusal = marked.or_else(|| balances.credit(transfer, time_ms).err());
+            let refusal = (marked
+                .or((sequence < abandoned_count).then_some(Reason::ChannelStopped)))
+            .or_else(|| balances.credit(transfer, time_ms).err());
+            require!(
+                hold.final_outcome.is_none_or(|outcome| outcome.refusal == refusal)
+                    && (refusal.is_some() || !hold.has_lost_refund),
+                ExactlyOnce,
+                "{transfer:?} gets the refusal {refusal:?}, which contradicts its ending under an alarm"
+            );
+            self.coverage
+                .count_if(hold.has_lost_refund && marked.is_none(), Counter::LostRefundRepeated);
             (hold.decision, hold.refusal) = (Some(events.get_next_position()), refusal);
             events.push(&Event::Decision {
                 sequence,
@@ -185,55 +212,66 @@ impl Checker {
         if channel_batch.first_sequence != channel.count_resolved(u64::MAX) {
             return Ok(());
         }
+        channel.outcome_batch_count += 1;
+        for sequence in channel_batch.get_sequences() {
+            let (hold, refusal) =
+                (channel.holds.get(sequence as usize), channel_batch.find_refusal(sequence));
+            let decision = hold.and_then(|hold| hold.decision.map(|_| hold.refusal));
+            require!(
+                decision == Some(refusal) && hold.is_some_and(|hold| hold.resolution.is_none()),
+                ExactlyOnce,
+                "region {} resolved hold {sequence} again or with refusal {refusal:?}, but the \
+                 decision of region {destination} is {decision:?}",
+                events.region
+            );
+        }
+        self.end_holds(destination, channel_batch, events);
+        Ok(())
+    }
+
+    /// Releases or refunds each hold of `outcomes` that has no resolution.
+    pub(super) fn end_holds(
+        &mut self,
+        destination: RegionId,
+        outcomes: &OutcomeBatch,
+        events: &mut Events,
+    ) {
+        let holds = &mut self.channels[events.region.index()][destination.index()].holds;
         let balances = &mut self.chains[events.region.index()].balances;
-        let get_refusal =
-            |offset| channel_batch.refusals.iter().find(|refusal| refusal.offset == offset);
-        let (mut release_count, mut skip_count) = (0, 0);
-        for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
-            let refusal = get_refusal(offset).map(|refusal| refusal.reason);
-            let is_next_skipped = offset + 1 < channel_batch.count
-                && channel
-                    .holds
-                    .get(sequence as usize + 1)
-                    .is_some_and(|hold| hold.cancellation.is_some());
-            let hold = channel.holds.get_mut(sequence as usize);
-            let decision = hold.as_ref().and_then(|hold| hold.decision.map(|_| hold.refusal));
-            let Some(hold) = hold.filter(|_| decision == Some(refusal)) else {
-                fail!(
-                    ExactlyOnce,
-                    "region {} resolved hold {sequence} with refusal {refusal:?}, but the decision \
-                     of region {destination} is {decision:?}",
-                    events.region
-                );
-            };
-            hold.resolution = Some(events.get_next_position());
-            if hold.cancellation.is_some() {
-                self.coverage.count(Counter::CancelledHoldSkipped);
-                skip_count += 1;
-                if !is_next_skipped {
-                    let count = std::mem::take(&mut skip_count);
-                    let first_sequence = sequence + 1 - u64::from(count);
-                    events.push(&Event::Skip { destination, first_sequence, count });
-                }
+        let mut run_length = 0;
+        for sequence in outcomes.get_sequences() {
+            let (hold, later) =
+                holds[sequence as usize..].split_first_mut().expect("the hold exists");
+            if hold.resolution.is_some() {
                 continue;
             }
-            balances.resolve(&hold.transfer, refusal.is_some());
-            if let Some(reason) = refusal {
+            let next = later
+                .first()
+                .filter(|next| sequence + 1 < outcomes.get_end() && next.resolution.is_none());
+            let refusal = outcomes.find_refusal(sequence);
+            hold.resolution = Some(events.get_next_position());
+            run_length += 1;
+            let (first_sequence, count) = (sequence + 1 - u64::from(run_length), run_length);
+            let event = if hold.cancellation.is_some() {
+                self.coverage.count(Counter::CancelledHoldSkipped);
+                let is_last = next.is_none_or(|next| next.cancellation.is_none());
+                is_last.then_some(Event::Skip { destination, first_sequence, count })
+            } else if let Some(reason) = refusal {
+                balances.resolve(&hold.transfer, true);
                 self.coverage.count(Counter::Refund);
                 self.coverage.count_if(reason == Reason::DeadlineExpired, Counter::DeadlineRefund);
-                let transfer = Cow::Borrowed(&hold.transfer);
-                events.push(&Event::Refund { sequence, transfer, reason });
-                continue;
-            }
-            self.coverage.count(Counter::Release);
-            release_count += 1;
-            if offset + 1 == channel_batch.count || get_refusal(offset + 1).is_some() {
-                let count = std::mem::take(&mut release_count);
-                let first_sequence = sequence + 1 - u64::from(count);
-                events.push(&Event::Release { destination, first_sequence, count });
+                Some(Event::Refund { sequence, transfer: Cow::Borrowed(&hold.transfer), reason })
+            } else {
+                balances.resolve(&hold.transfer, false);
+                self.coverage.count(Counter::Release);
+                let is_last = next.is_none() || outcomes.find_refusal(sequence + 1).is_some();
+                is_last.then_some(Event::Release { destination, first_sequence, count })
+            };
+            if let Some(event) = event {
+                events.push(&event);
+                run_length = 0;
             }
         }
-        Ok(())
     }
 
     pub(super) fn check_channel_summaries(&self, head: &Head) -> Verdict {

@@ -52,10 +52,11 @@ impl Checker {
             Control::RecordMemberSet(endorsed) => self.record_member_set(region, endorsed),
             Control::RecordHeads { head, .. } => {
                 chain.closed_regions.remove(&head.head.region);
+                let height = &mut chain.recorded_heights[head.head.region.index()];
+                *height = head.head.height().max(*height);
                 Ok(())
             }
             Control::Rebuild(step) => self.apply_rebuild_step(region, step),
-            Control::RaiseAlarm(alarm) => self.apply_alarm(region, alarm),
             Control::StopLocalWrites => self.apply_write_stop(region),
             _ => Ok(()),
         }
@@ -102,6 +103,12 @@ impl Checker {
                     i128::from(sum.available) + sum.redeemed as i128 - sum.issued as i128;
             }
         }
+        // The totals then omit the destination, or treat those endings as its decisions.
+        if self.has_undecided_endings(cut) {
+            let result = cut.reconcile();
+            require!(result.is_ok(), Conservation, "checkpoint {number} has {result:?}");
+            return Ok(());
+        }
         for source in self.genesis.region_ids() {
             for destination in self.genesis.region_ids() {
                 let channel = self.get_channel_at(cut, source, destination);
@@ -122,7 +129,11 @@ impl Checker {
                         .cancellation
                         .is_some_and(|cancellation| cancellation.0.height <= source_height);
                     self.coverage.count_if(is_cancelled, Counter::CutWithCancellation);
-                    if !is_cancelled && (sequence >= decided || hold.refusal.is_some()) {
+                    let has_ended = hold.resolution.is_some_and(|at| at.height <= source_height);
+                    if !is_cancelled
+                        && !has_ended
+                        && (sequence >= decided || hold.refusal.is_some())
+                    {
                         *surpluses.entry(hold.transfer.currency).or_default() +=
                             i128::from(hold.transfer.amount.get());
                     }

@@ -45,6 +45,7 @@ impl Checker {
                 }
                 chain.record_epoch(request.region, request.epoch);
             }
+            AdminAction::DecideHolds(verdict) => self.record_verdict(region, verdict)?,
             _ => {}
         }
         Ok(())

@@ -20,7 +20,7 @@ use crate::coverage::Counter;
 
 /// The model's state of one region.
 pub(crate) struct RegionBackup {
-    region: RegionId,
+    pub region: RegionId,
     chain: Chain,
     membership: Membership,
     /// By destination.
@@ -135,6 +135,9 @@ impl Checker {
             RebuildStep::RecordShortfalls(shortfalls) => {
                 rebuild.shortfalls.extend_from_slice(shortfalls)
             }
+            &RebuildStep::AbandonHolds(peer, count) => {
+                self.channels[region.index()][peer.index()].abandoned_count = count
+            }
             RebuildStep::Complete(_) => rebuild.is_complete = true,
             _ => {}
         }
@@ -216,6 +219,8 @@ impl Checker {
             let channel = &mut self.channels[index][peer];
             channel.holds.truncate(saved.holds.len());
             (channel.unsent, channel.signed_unsent) = (saved.unsent, saved.signed_unsent);
+            (channel.abandoned_count, channel.outcome_batch_count) =
+                (saved.abandoned_count, saved.outcome_batch_count);
             for hold in &mut channel.holds {
                 hold.resolution.take_if(is_lost);
                 hold.cancellation.take_if(|(position, _)| is_lost(position));
@@ -267,6 +272,15 @@ impl Checker {
             let is_listed = decisions
                 .iter()
                 .any(|decision| decision.source == peer && decision.sequences.contains(&sequence));
+            // Its delivery has compared the decision with that outcome.
+            if old.final_outcome.is_some() {
+                require!(
+                    new.decision.is_some(),
+                    ExactlyOnce,
+                    "the ended hold {sequence} is undecided"
+                );
+                continue;
+            }
             require!(
                 old.decision.is_some() || new.decision.is_none() || is_listed,
                 ExactlyOnce,

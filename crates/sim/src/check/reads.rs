@@ -99,7 +99,10 @@ impl Checker {
                 Status::Refunded(reason)
             }
             (_, Some(hold)) if hold.resolution.is_none_or(|at| at.height > height) => Status::Held,
-            (_, Some(hold)) => hold.refusal.map_or(Status::Settled, Status::Refunded),
+            (_, Some(hold)) => {
+                let refusal = hold.final_outcome.map_or(hold.refusal, |outcome| outcome.refusal);
+                refusal.map_or(Status::Settled, Status::Refunded)
+            }
         }
     }
 

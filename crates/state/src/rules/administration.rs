@@ -62,6 +62,10 @@ pub(crate) fn apply_command(
             require(is_valid_justification(justification), Reason::InvalidCommand)?;
             clear_shortfalls(&mut next.readmissions, transfers)?;
         }
+        AdminAction::DecideHolds(verdict) => {
+            context.list_peers(Some(verdict.destination))?;
+            require(is_valid_justification(&verdict.justification), Reason::InvalidCommand)?;
+        }
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
             next.time_epoch += 1;

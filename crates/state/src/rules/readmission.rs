@@ -30,7 +30,13 @@ pub(crate) fn apply_rebuild_step(
             readmissions.dictated_outcomes = Some(outcomes.is_valid().then(|| outcomes.clone())?);
         }
         RebuildStep::CloseChannelBatch(peer, _) => _ = context.list_peers(Some(*peer)).ok()?,
-        RebuildStep::RecordReceipt(_) | RebuildStep::RecordLostWrites(_) => {}
+        RebuildStep::RecordReceipt(_)
+        | RebuildStep::RecordLostWrites(_)
+        | RebuildStep::ResetTime => {}
+        &RebuildStep::AbandonHolds(peer, count) => {
+            context.list_peers(Some(peer)).ok()?;
+            readmissions.abandoned_counts.insert(peer, count);
+        }
         RebuildStep::DecideHolds(decision) => {
             readmissions.records.last_mut()?.decisions.push(decision.clone())
         }
@@ -100,8 +106,14 @@ fn push_record(
 ) -> Result<(), Reason> {
     let is_valid = request.epoch > readmissions.get_epoch(request.region) && request.base.size > 0;
     require(is_valid, Reason::InvalidCommand)?;
-    let record =
-        ReadmissionRecord { request, operator, height, start_height: 0, decisions: Vec::new() };
+    let record = ReadmissionRecord {
+        request,
+        operator,
+        height,
+        start_height: 0,
+        decisions: Vec::new(),
+        has_resolved_alarm: false,
+    };
     readmissions.records.push(record);
     Ok(())
 }

@@ -10,7 +10,7 @@ use zledger_state::{CommandResult, Execution, Ledger, MemoryOutbox};
 use zledger_types::*;
 
 use self::generator::{Generator, create_genesis};
-use crate::region::{A, TestRegion};
+use crate::region::*;
 
 const SEED_COUNT: u64 = 360;
 const STEP_COUNT: usize = 300;
@@ -23,6 +23,8 @@ struct Comparison {
     settings: Administration,
     membership: Membership,
     has_global_base: bool,
+    /// By region, before the current step.
+    has_alarm: [bool; MAX_REGION_COUNT],
     checkpoint: Option<Checkpoint>,
     /// The kind of each step so far, with its result.
     coverage: BTreeSet<(String, String)>,
@@ -39,6 +41,7 @@ impl Comparison {
             has_global_base: false,
             checkpoint: None,
             coverage: BTreeSet::new(),
+            has_alarm: Default::default(),
             genesis,
         }
     }
@@ -46,13 +49,20 @@ impl Comparison {
     /// Returns the rules of the last block.
     fn create_rules<'a>(&self, genesis: &'a Genesis) -> BlockRules<'a> {
         let (height, unix_ms) = (self.region.ledger.height(), self.region.time_ms);
+        let peers = self.region.ledger.get_view().peers;
         BlockRules {
             genesis,
             region: A,
             height,
             unix_ms,
             has_global_base: self.has_global_base,
-            has_closure: Default::default(),
+            has_alarm: self.has_alarm,
+            open_ends: std::array::from_fn(|index| {
+                peers
+                    .get(index)
+                    .filter(|peer| peer.count_outgoing() > 0)
+                    .map(|peer| peer.sent_count)
+            }),
         }
     }
 
@@ -133,6 +143,17 @@ impl Comparison {
         }
     }
 
+    /// Gives region B an open hold, and raises an alarm about `region`.
+    fn stop_channel(&mut self, region: u8) {
+        let payer = create_id(A, 777);
+        self.region.submit(Request::OpenAccount(payer, get_euro()));
+        self.region.submit(Request::Issue(create_supply_change(payer, 1)));
+        self.region.submit(Request::Transfer(create_transfer(payer, create_id(B, 0), 1)));
+        let (region, kind) = (RegionId(region), AlarmKind::Rollback);
+        let alarm = Alarm { region, kind, evidence: Vec::new(), proof: None };
+        self.region.apply(Command::Control(Control::RaiseAlarm(alarm.into())));
+    }
+
     fn record_step(&mut self, kind: String, result: &str) {
         let view = self.region.ledger.get_view();
         assert!(*view.administration == self.settings, "the settings differ after {kind}");
@@ -159,6 +180,9 @@ impl Comparison {
 
     fn compare_random_step(&mut self, generator: &mut Generator) {
         self.region.time_ms += generator.draw_below(100);
+        let peers = self.region.ledger.get_view().peers;
+        self.has_alarm =
+            std::array::from_fn(|index| peers.get(index).is_some_and(|it| it.alarm.is_some()));
         match generator.draw_below(1000) {
             0 => {
                 self.region.apply(Command::Control(Control::SetGlobalBase(GlobalBase {
@@ -182,6 +206,7 @@ impl Comparison {
                 let adoption = generator.create_adoption(self.region.add_signing_point());
                 self.compare_control(Control::AdoptReadmission(adoption.into()));
             }
+            360..365 => self.stop_channel(generator.draw_below(2) as u8),
             350..360 => self.compare_control(Control::StopLocalWrites),
             320..350 => {
                 let elapsed_ms = 100 * generator.draw_below(6) as u32;
@@ -219,7 +244,7 @@ fn random_commands_have_the_same_results_and_effects() {
             "ActivateProtocolVersion ResetTime SetLimits ResumeLocalWrites",
             "applied invalid_command",
         ),
-        ("SetDetour ApproveReadmission ClearShortfalls", "applied invalid_command"),
+        ("SetDetour ApproveReadmission ClearShortfalls DecideHolds", "applied invalid_command"),
         ("AddLearner Promote Remove RotateKey", "applied invalid_command credential_revoked"),
         ("IssueCredential RecordInitialCredentials", "applied invalid_command role_mismatch"),
         ("IssueCredential RecordInitialCredentials RevokeCredential", "applied self_revocation"),
@@ -229,7 +254,10 @@ fn random_commands_have_the_same_results_and_effects() {
             "OwnSet ForeignSet Begin DictateOutcomes CloseChannelBatch DecideHolds",
             "applied ignored",
         ),
-        ("RecordReceipt RecordShortfalls RecordLostWrites Complete", "applied ignored"),
+        (
+            "RecordReceipt RecordShortfalls RecordLostWrites AbandonHolds ResetTime Complete",
+            "applied ignored",
+        ),
         ("AdoptReadmission StopLocalWrites", "applied ignored"),
         ("Return", "account_not_found exceeds_original"),
     ];

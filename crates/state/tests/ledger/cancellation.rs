@@ -338,29 +338,3 @@ fn state_digest_covers_the_unsent_holds_only_from_version_4() {
         assert_eq!(first != second, is_covered, "version {version}");
     }
 }
-
-#[test]
-fn readmission_is_refused_once_a_final_head_has_ended_a_hold() {
-    for (has_ending, expected) in
-        [(false, Outcome::Settled), (true, Outcome::Rejected(Reason::InvalidCommand))]
-    {
-        let (mut a, mut b) = (TestRegion::new(A, &[10]), TestRegion::new(B, &[0]));
-        hold(&mut a, None);
-        stop_channel([&mut a, &mut b]);
-        a.add_signing_point();
-        if has_ending {
-            let outcomes = OutcomeBatch::refuse_undecided(0, 1);
-            a.apply(Command::DeliverFinalOutcomes(b.add_signing_point(), outcomes, 0));
-        }
-        let (base, attestation) = (b.ledger.get_block_tree(), "stopped".to_owned());
-        let action = AdminAction::ApproveReadmission(ReadmissionRequest {
-            region: B,
-            epoch: 1,
-            base,
-            attestation,
-        });
-        let request =
-            AdminRequest { id: TransferId([0; 16]), operator: CredentialId([0; 32]), action };
-        assert_eq!(a.submit(Request::Administer(request.into())), expected);
-    }
-}

@@ -10,3 +10,4 @@ mod packed;
 mod region;
 mod rules;
 mod snapshot;
+mod stopped_channels;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    Cut, Hash, HoldBatch, MaskTable, MemberHistory, NumberedHold, OutcomeBatch, ProtocolVersion,
+    Cut, Hash, HoldBatch, MemberHistory, NumberedHold, OutcomeBatch, ProtocolVersion, Reason,
     TreeHead,
 };
 
@@ -51,8 +51,12 @@ pub struct ChannelStatement {
     pub received_outcomes: TreeHead,
     /// The number of holds in that head's tree for the lost region.
     pub sendable_count: u64,
-    /// The cancelled ones among them.
-    pub masks: MaskTable,
+    /// The number of holds in the outcome batches that it has applied.
+    pub streamed_count: u64,
+    /// The number of later holds that a final head or a verdict has ended.
+    pub final_count: u64,
+    /// See [`Readmissions::find_last_alarm_epoch`](crate::Readmissions::find_last_alarm_epoch).
+    pub alarm_epoch: u32,
 }
 
 /// What consecutive blocks exchanged with the lost region, in the order of the chain.
@@ -68,4 +72,10 @@ pub struct ChannelTraffic {
     pub received_outcomes: Vec<OutcomeBatch>,
     /// The height and hash of each of its heads that was recorded.
     pub recorded_heads: Vec<(u64, Hash)>,
+    /// The sequence number and the reason of each hold for it that was cancelled or has expired.
+    pub cancellations: Vec<(u64, Reason)>,
+    /// The endings that a final head or a verdict gave to holds for it.
+    pub final_outcomes: Vec<OutcomeBatch>,
+    /// The epoch and height of each of its final heads that was recorded.
+    pub final_heads: Vec<(u32, u64)>,
 }

@@ -69,6 +69,8 @@ impl Machine {
             }
             RebuildStep::DictateOutcomes(_)
             | RebuildStep::DecideHolds(_)
+            | RebuildStep::AbandonHolds(..)
+            | RebuildStep::ResetTime
             | RebuildStep::RecordShortfalls(_) => {}
         }
         Ok(())

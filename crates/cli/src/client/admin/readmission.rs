@@ -1,12 +1,16 @@
-//! `zledger admin approve-readmission`, `readmissions` and `clear-shortfalls`.
+//! `zledger admin approve-readmission`, `readmissions`, `clear-shortfalls` and `decide-holds`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::Subcommand;
+use clap::{Subcommand, ValueEnum};
 use futures_util::future::try_join_all;
-use zledger_client::api::{AdminAction, ReadmissionRequest, Readmissions, TransferKey};
+use zledger_client::Origin;
+use zledger_client::api::{
+    AdminAction, ChannelVerdict, HoldEnding, OutcomeStatus, ReadmissionRequest, Readmissions,
+    TransferKey,
+};
 
 use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_section, format_table, print_document};
@@ -23,7 +27,7 @@ pub enum Command {
         /// The file that `backup request-readmission` wrote
         file: PathBuf,
     },
-    /// Show the recorded readmissions, their decisions on indeterminate holds, and the shortfalls
+    /// Show the recorded readmissions, the verdicts on holds, and the shortfalls
     #[command(hide = true)]
     Readmissions,
     /// Record that shortfalls of the one --region are repaid or written off. It moves no money
@@ -36,6 +40,30 @@ pub enum Command {
         #[arg(long, value_name = "TEXT")]
         justification: String,
     },
+    /// End the open holds of the one --region on a channel that an alarm has stopped, where no
+    /// evidence decides them. This cannot be undone, so prefer a readmission
+    #[command(hide = true)]
+    DecideHolds {
+        /// The region that the holds are for
+        destination: String,
+        /// How each hold ends
+        #[arg(long)]
+        verdict: Ending,
+        /// Transfers that get the other ending
+        #[arg(long = "except", value_name = "BANK/ID", value_delimiter = ',', value_parser = parse_key)]
+        exceptions: Vec<TransferKey>,
+        /// The reason, which the chain records
+        #[arg(long, value_name = "TEXT")]
+        justification: String,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Ending {
+    /// Return it to its payer
+    Refund,
+    /// Report it as settled. No account is credited
+    Release,
 }
 
 pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
@@ -48,7 +76,36 @@ pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
             let action = AdminAction::ClearShortfalls { transfers, justification };
             administrator.apply_action(action).await
         }
+        Command::DecideHolds { destination, verdict, exceptions, justification } => {
+            let ending = match verdict {
+                Ending::Refund => HoldEnding::Refund,
+                Ending::Release => HoldEnding::Release,
+            };
+            let destination = destination.as_str().into();
+            let verdict = ChannelVerdict { destination, ending, exceptions, justification };
+            record_verdict(&administrator, verdict).await
+        }
     }
+}
+
+async fn record_verdict(administrator: &Administrator, verdict: ChannelVerdict) -> Result<()> {
+    ensure!(administrator.regions.len() == 1, "name the holds' region with --region");
+    let (client, source) = (&administrator.session.client, &administrator.regions[0]);
+    let destination = verdict.destination.as_str();
+    // A mistyped id would give the intended transfer the opposite ending.
+    for &TransferKey { bank, id } in &verdict.exceptions {
+        let origin = Origin { bank: Some(bank), source_region: Some(source) };
+        let transfer = client.get_transfer(source, id, origin).await;
+        let transfer =
+            transfer.with_context(|| format!("cannot read the exception {bank}/{id}"))?;
+        // With --id, the command can be the repetition of one that has ended the hold.
+        let is_open = transfer.status == OutcomeStatus::Held || administrator.id.is_some();
+        ensure!(
+            is_open && transfer.credit_account.get_region() == destination,
+            "the exception {bank}/{id} is no open hold from {source} to {destination}"
+        );
+    }
+    administrator.apply_action(AdminAction::DecideHolds(verdict)).await
 }
 
 fn parse_key(text: &str) -> Result<TransferKey> {
@@ -91,7 +148,18 @@ async fn print_readmissions(administrator: &Administrator) -> Result<()> {
 
 fn format_responses(responses: &[&Readmissions]) -> String {
     let (mut requests, mut decisions, mut shortfalls) = (Vec::new(), Vec::new(), Vec::new());
+    let mut verdicts = Vec::new();
     for response in responses {
+        verdicts.extend(response.verdicts.iter().map(|record| {
+            [
+                response.region.to_string(),
+                record.verdict.destination.to_string(),
+                record.height.to_string(),
+                record.verdict.ending.to_string(),
+                record.verdict.exceptions.len().to_string(),
+                record.verdict.justification.clone(),
+            ]
+        }));
         for record in &response.records {
             let request = &record.request;
             requests.push([
@@ -135,7 +203,9 @@ fn format_responses(responses: &[&Readmissions]) -> String {
     let request_header = ["RECORDED IN", "REGION", "EPOCH", "BASE", "STATE", "ATTESTATION"];
     let decision_header = ["FROM", "TO", "EPOCH", "FIRST", "COUNT", "VERDICT", "JUSTIFICATION"];
     let shortfall_header = ["TRANSFER", "DEBIT", "CREDIT", "CURRENCY", "AMOUNT", "SHORTFALL"];
+    let verdict_header = ["FROM", "TO", "HEIGHT", "VERDICT", "EXCEPTIONS", "JUSTIFICATION"];
     format_table(request_header, requests)
         + &format_section("Indeterminate holds", format_table(decision_header, decisions))
+        + &format_section("Verdicts on stopped channels", format_table(verdict_header, verdicts))
         + &format_section("Shortfalls", format_table(shortfall_header, shortfalls))
 }

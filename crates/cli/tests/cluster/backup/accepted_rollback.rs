@@ -11,7 +11,7 @@ use crate::activity::read_statement;
 use crate::membership::save_proof;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
-const RESUME: &str = "admin resume-local-writes --region sg";
+pub(super) const RESUME: &str = "admin resume-local-writes --region sg";
 const OPENING: &str = "account open sg:2:1 JPY";
 
 async fn roll_back_region() -> (TestCluster, Vec<ReplicaName>) {
@@ -22,7 +22,7 @@ async fn roll_back_region() -> (TestCluster, Vec<ReplicaName>) {
     (cluster, replicas)
 }
 
-async fn wait_for_own_alarm(cluster: &TestCluster) {
+pub(super) async fn wait_for_own_alarm(cluster: &TestCluster) {
     wait_until("sg has an alarm about itself", async || {
         !cluster.get_newest_status("sg").await.alarms.is_empty()
     })
@@ -103,7 +103,7 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
 }
 
 /// The auditor reports an alarm only after each region's blocks have passed by themselves.
-async fn assert_replay_finds_only_the_alarm(cluster: &TestCluster) {
+pub(super) async fn assert_replay_finds_only_the_alarm(cluster: &TestCluster) {
     cluster.run_json("audit export --output export").await;
     let finding = cluster.run_failing("audit replay export --trust-root trust-root.json").await;
     assert!(finding.contains("cannot be on one chain") || finding.contains("alarm"), "{finding}");
@@ -113,7 +113,7 @@ async fn assert_replay_finds_only_the_alarm(cluster: &TestCluster) {
     assert!(finding.contains("in region sg"), "{finding}");
 }
 
-async fn wait_for_checkpoint_of(cluster: &TestCluster, observer: &str, region: &str) {
+pub(super) async fn wait_for_checkpoint_of(cluster: &TestCluster, observer: &str, region: &str) {
     let height = cluster.get_newest_status(region).await.height;
     cluster
         .wait_for_checkpoint(observer, |it| {
@@ -130,7 +130,7 @@ async fn wait_for_refund_at_destination(cluster: &TestCluster, request: &Transfe
     .await;
 }
 
-async fn verify_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
+pub(super) async fn verify_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
     let root = save_proof(cluster, request).await;
     cluster.run_text(&format!("audit verify-proof proof.json --root {root}")).await
 }

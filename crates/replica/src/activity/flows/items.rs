@@ -18,6 +18,7 @@ pub(super) enum ItemKind {
     Hold,
     /// The source has learned the decision. Only a refund has a tally.
     Resolution,
+    /// Also the refund of a skipped hold, which is as unordered.
     Cancellation,
     Decision,
 }
@@ -57,9 +58,16 @@ struct ResolvedHolds {
 }
 
 impl ResolvedHolds {
-    fn add_range(&mut self, first_sequence: u64, count: u64) {
+    /// Returns `false` if the holds were skipped. Those end in order among themselves.
+    fn add_range(&mut self, first_sequence: u64, count: u64) -> bool {
+        if let Some(gap) = self.gaps.first_mut().filter(|gap| gap.start == first_sequence) {
+            gap.start += count;
+            self.gaps.retain(|gap| !gap.is_empty());
+            return false;
+        }
         self.gaps.extend(Some(self.end_sequence..first_sequence).filter(|gap| !gap.is_empty()));
         self.end_sequence = first_sequence + count;
+        true
     }
 }
 
@@ -129,13 +137,18 @@ impl ItemReader {
             }
             Event::Release { destination, first_sequence, count }
             | Event::Skip { destination, first_sequence, count } => {
-                self.resolutions[destination.index()].add_range(first_sequence, count.into());
-                visit(Item::for_resolution(destination, first_sequence + u64::from(count) - 1));
+                if self.resolutions[destination.index()].add_range(first_sequence, count.into()) {
+                    visit(Item::for_resolution(destination, first_sequence + u64::from(count) - 1));
+                }
             }
             Event::Refund { sequence, transfer, reason } => {
                 let item = Item::new(ItemKind::Resolution, sequence, &transfer, Some(reason));
-                self.resolutions[item.peer.index()].add_range(sequence, 1);
-                visit(item);
+                let is_in_order = self.resolutions[item.peer.index()].add_range(sequence, 1);
+                visit(if is_in_order {
+                    item
+                } else {
+                    Item { kind: ItemKind::Cancellation, ..item }
+                });
             }
             Event::Control(control) => {
                 if let Control::SetLinkState(peer, state) = &*control {

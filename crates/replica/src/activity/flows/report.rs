@@ -191,7 +191,7 @@ impl<'a> FlowReader<'a> {
         let mut index = self.find_table(peer, ItemKind::Hold, &prefix)?;
         let mut table = self.read_table_before(index)?;
         let mut sum = get_sum(&table);
-        while table.get_series(peer, ItemKind::Resolution).end_sequence < sequence
+        while table.reader.list_unresolved_ranges(peer).any(|range| range.start < sequence)
             && table.get_series(peer, ItemKind::Cancellation).tallies != all
         {
             index += 1;

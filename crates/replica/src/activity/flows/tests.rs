@@ -327,7 +327,7 @@ fn both_sides_report_any_period_exactly() {
 }
 
 #[test]
-fn hold_that_a_stopped_channel_skips_stays_open() {
+fn hold_that_a_stopped_channel_skips_stays_open_until_a_verdict() {
     let mut model = Model::new(ProtocolVersion::V4);
     model.set_link(LinkMode::Autonomous);
     (0..100).for_each(|_| model.send_block(Vec::new()));
@@ -367,6 +367,36 @@ fn hold_that_a_stopped_channel_skips_stays_open() {
         outgoing.rows.values().for_each(|row| open += row.open);
         assert_eq!((open, outgoing.is_final), (expected, expected.count == 0), "{period:?}");
         assert!(outgoing.rows.values().all(|row| row.credited.count == 0), "{period:?}");
+    }
+
+    // Its refunds come after those of later holds, in other tables.
+    let (ending, justification) = (HoldEnding::Refund, "case 7".into());
+    let verdict =
+        ChannelVerdict { destination: REGIONS[1], ending, exceptions: Vec::new(), justification };
+    let request = AdminRequest {
+        id: TransferId([0xee; 16]),
+        operator: Default::default(),
+        action: AdminAction::DecideHolds(verdict),
+    };
+    model
+        .source
+        .execute(Block { requests: vec![Request::Administer(request.into())], ..Block::default() });
+    for end_sequence in [10, 60, 90] {
+        let commands = vec![Command::ApplyVerdict(REGIONS[1], end_sequence)];
+        model.source.execute(Block { commands, ..Block::default() });
+    }
+    for (from_s, to_s) in (0..end_s).flat_map(|second| [(0, second), (second, end_s)]) {
+        let period = HoldPeriod { from_s: Some(from_s), to_s: Some(to_s) };
+        let outgoing = &model.source.read_report(period).outgoing[0];
+        for row in outgoing.rows.values() {
+            let mut returned = Tally::default();
+            row.returned.values().for_each(|&tally| returned += tally);
+            assert_eq!(
+                (returned, row.open.count, outgoing.is_final),
+                (row.total, 0, true),
+                "{period:?}"
+            );
+        }
     }
 }
 

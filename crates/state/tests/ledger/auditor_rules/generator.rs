@@ -93,7 +93,7 @@ impl Generator {
     }
 
     pub fn create_action(&mut self, membership: &Membership) -> AdminAction {
-        match self.draw_below(22) {
+        match self.draw_below(23) {
             0 => AdminAction::SetLinkSettings(self.create_link_settings()),
             1 => AdminAction::LimitDrain {
                 source: self.draw_option(Self::draw_region),
@@ -139,6 +139,12 @@ impl Generator {
                 transfers: self.draw_list(|this| this.create_shortfall().transfer.get_key()),
                 justification: self.draw_text(),
             },
+            17 => AdminAction::DecideHolds(ChannelVerdict {
+                destination: self.draw_region(),
+                ending: HoldEnding::Refund,
+                exceptions: Vec::new(),
+                justification: self.draw_text(),
+            }),
             _ => AdminAction::ChangeMembers(self.create_member_change(membership)),
         }
     }
@@ -255,7 +261,7 @@ impl Generator {
 
     /// `blocks` is the tree of the region's headers.
     pub fn create_rebuild_step(&mut self, blocks: TreeHead) -> RebuildStep {
-        match self.draw_below(10) {
+        match self.draw_below(12) {
             0..3 => {
                 let base =
                     self.draw_mostly(blocks, &[TreeHead { size: blocks.size + 1, ..blocks }]);
@@ -279,6 +285,8 @@ impl Generator {
             6 => RebuildStep::RecordReceipt(Vec::new()),
             7 => RebuildStep::RecordShortfalls(self.draw_list(Self::create_shortfall)),
             8 => RebuildStep::RecordLostWrites(Vec::new()),
+            9 => RebuildStep::AbandonHolds(self.draw_region(), self.draw_below(3)),
+            10 => RebuildStep::ResetTime,
             _ => RebuildStep::Complete(vec![0; self.draw_mostly(REGION_COUNT.into(), &[3, 5])]),
         }
     }
@@ -294,8 +302,14 @@ impl Generator {
             let epochs = vec![self.draw_mostly(start, &[EpochStart { epoch: 9, ..start }])];
             let other = self.draw_region();
             certified.head.region = self.draw_mostly(approver, &[other]);
-            certified.head.readmissions =
-                Some(ReadmissionSummary { epochs, shortfalls: Default::default() }.into());
+            certified.head.readmissions = Some(
+                ReadmissionSummary {
+                    epochs,
+                    shortfalls: Default::default(),
+                    abandoned_counts: [].into(),
+                }
+                .into(),
+            );
             Arc::new(certified)
         };
         let mut heads = Vec::from_iter(approvers.map(create_head));

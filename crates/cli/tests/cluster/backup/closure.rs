@@ -1,0 +1,142 @@
+//! The holds that an alarm leaves open or ends, and the verdict or readmission that follows.
+
+use serde_json::json;
+use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
+use zledger_client::api::{OutcomeStatus, Reason, TransferRequest};
+use zledger_testbed::ReplicaName;
+
+use super::accepted_rollback::{
+    RESUME, assert_replay_finds_only_the_alarm, verify_proof, wait_for_checkpoint_of,
+    wait_for_own_alarm,
+};
+use super::drill::{WATCH, audit_ledger, lose_disks, readmit_region, reconcile};
+use super::{assert_refusal, back_up, format_check, restore_single_replica};
+use crate::activity::read_statement;
+use crate::support::{TestCluster, build_transfer, wait_until};
+
+const STOPPED: (OutcomeStatus, Option<Reason>) = (Refunded, Some(Reason::ChannelStopped));
+
+struct Closure {
+    cluster: TestCluster,
+    /// From `fra`, with the amounts 2 and 4. `sg` has lost their certified credits.
+    skipped: [TransferRequest; 2],
+    /// From `fra` with the amount 8, and from `sg` with 16. Their sources have refunded them.
+    refunded: [TransferRequest; 2],
+}
+
+/// Rolls `sg` back, and waits until the closure has ended all holds that it can.
+async fn close_channels() -> Closure {
+    let cluster = TestCluster::start_without_detours(&["sg", "fra", "va"], 1).await;
+    for account in ["sg:1:1", "fra:1:1", "va:1:1"] {
+        cluster.open_account(account, 100).await;
+    }
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 1).await;
+    // The backup has a hold in its tree, which `va` never decides.
+    cluster.run_text("admin drain pause --region va").await;
+    let outgoing = build_transfer("sg:1:1", "va:1:1", 16);
+    cluster.send_transfer(&outgoing).await;
+    wait_for_checkpoint_of(&cluster, "sg", "sg").await;
+    back_up(&cluster).await;
+    cluster.run_json(&format!("{WATCH} before.json")).await;
+
+    // The holds reach `sg`, which credits them only once no outcome can return.
+    let [first, second, incoming] =
+        [2, 4, 8].map(|amount| build_transfer("fra:1:1", "sg:1:1", amount));
+    cluster.run_text("admin drain pause --region sg").await;
+    for request in [&first, &second] {
+        cluster.send_transfer(request).await;
+    }
+    wait_for_checkpoint_of(&cluster, "sg", "fra").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    cluster.run_text("admin drain resume --region sg").await;
+    wait_until("sg credits", async || cluster.get_balances("sg:1:1").await.0 == 91).await;
+    wait_for_checkpoint_of(&cluster, "fra", "sg").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.send_transfer(&incoming).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
+    restore_single_replica(&cluster).await;
+    wait_for_own_alarm(&cluster).await;
+    cluster.run_text(RESUME).await;
+    for request in [&incoming, &outgoing] {
+        assert_eq!(cluster.wait_until_final(request).await, STOPPED);
+    }
+    assert_eq!(cluster.get_transfer(&first).await.status, Held);
+    cluster.run_text("admin drain resume --region va").await;
+    Closure { cluster, skipped: [first, second], refunded: [incoming, outgoing] }
+}
+
+/// Checks the derived files of `fra`, also after a restart, and the proofs of `transfers`.
+async fn check_endings(cluster: &TestCluster, transfers: [(&TransferRequest, &str); 3]) {
+    wait_for_checkpoint_of(cluster, "fra", "fra").await;
+    let source = [ReplicaName::new("fra", 0)];
+    cluster.kill_replicas(&source).await;
+    cluster.restart_replicas(&source).await;
+    for (request, status) in transfers {
+        assert_eq!(cluster.get_transfer(request).await.status.to_string(), status);
+        let report = verify_proof(cluster, request).await;
+        assert!(report.contains(status), "{report}");
+    }
+    let statement = read_statement(cluster.get_client("bank-1"), "fra:1:1", Default::default());
+    assert_eq!(statement.await.open_holds, []);
+}
+
+#[tokio::test]
+async fn readmission_after_a_closure_ends_every_hold_once() {
+    let Closure { cluster, skipped, refunded } = close_channels().await;
+    lose_disks(&cluster).await;
+    readmit_region(&cluster, "refund").await;
+    // The lost head proves these credits, so the verdict does not apply.
+    for request in &skipped {
+        assert_eq!(cluster.wait_until_final(request).await, (Settled, None));
+    }
+    for request in &refunded {
+        assert_eq!(cluster.wait_until_final(request).await, STOPPED);
+    }
+    for peer in ["fra:1:1", "va:1:1"] {
+        cluster.settle_transfer("sg:1:1", peer, 1).await;
+        cluster.settle_transfer(peer, "sg:1:1", 1).await;
+    }
+    assert_eq!(reconcile(&cluster).await["available"], "300");
+    for (account, balance) in [("sg:1:1", 107), ("fra:1:1", 93), ("va:1:1", 100)] {
+        assert_eq!(cluster.get_balances(account).await, (balance, 0), "{account}");
+    }
+    let endings = [(&skipped[0], "settled"), (&skipped[1], "settled"), (&refunded[0], "refunded")];
+    check_endings(&cluster, endings).await;
+    assert!(verify_proof(&cluster, &refunded[1]).await.contains("refunded"));
+    audit_ledger(&cluster).await;
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
+    let Closure { cluster, skipped, refunded } = close_channels().await;
+    let decide = "admin decide-holds sg --verdict refund --justification case-7 --region";
+    assert_refusal(&cluster, &format!("{decide} va"), "invalid_command").await;
+    let with_exception =
+        |request: &TransferRequest| format!("{decide} fra --except 1/{}", request.id);
+    assert_refusal(&cluster, &with_exception(&refunded[0]), "is no open hold").await;
+    cluster.run_text(&with_exception(&skipped[1])).await;
+    assert_eq!(cluster.wait_until_final(&skipped[0]).await, STOPPED);
+    assert_eq!(cluster.wait_until_final(&skipped[1]).await, (Settled, None));
+    assert_eq!(cluster.get_balances("fra:1:1").await, (95, 0));
+    let listing = cluster.run_json("admin readmissions --region fra").await;
+    let exceptions = json!([{"bank": 1, "id": skipped[1].id}]);
+    assert_eq!(listing["fra"]["verdicts"][0]["verdict"]["exceptions"], exceptions);
+    let endings = [(&skipped[0], "refunded"), (&skipped[1], "settled"), (&refunded[0], "refunded")];
+    check_endings(&cluster, endings).await;
+    let report = cluster.run_failing("reconcile --region fra").await;
+    let (_, failures) = report.split_once("does not reconcile:\n").unwrap();
+    assert!(failures.lines().all(|line| line.contains("ALARM")), "{failures}");
+    assert_replay_finds_only_the_alarm(&cluster).await;
+
+    lose_disks(&cluster).await;
+    readmit_region(&cluster, "deliver").await;
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 1).await;
+    assert_eq!(reconcile(&cluster).await["available"], "300");
+    for (account, balance) in [("sg:1:1", 106), ("fra:1:1", 94), ("va:1:1", 100)] {
+        assert_eq!(cluster.get_balances(account).await, (balance, 0), "{account}");
+    }
+    check_endings(&cluster, endings).await;
+    audit_ledger(&cluster).await;
+}
