@@ -89,3 +89,9 @@ with random delays in each thread's wake-ups, reads and writes. Reading it showe
 | `admin bank add` skipped a region that did not answer when it checked the home region | Pausing `fra` | In 0.1 the bank got a second home region, and the test expects a refusal. It takes a stall of 10 s | The command fails and names the region |
 
 Only the second can fail the test of 0.1, as can any stall beyond the commands' timeout of 10 s.
+
+## A test that timed a restart
+
+`closed_loop_survives_a_wipe_and_a_restored_disk` gave a restored replica 2 s to log its start, and then replaced its disk again. At a load average of 200,
+two of four starts had logged nothing; 12 runs at 170 passed. No promise was violated. The cause of the slow starts was not traced. The scenario now also waits
+until the replica is ready, with the new action `wait_until_ready`, and its assertions are unchanged.

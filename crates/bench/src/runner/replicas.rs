@@ -116,20 +116,29 @@ impl Runner {
         Ok(())
     }
 
+    /// Selects replicas whatever their state is, as a wipe does.
+    async fn select_in_any_state(&self, selection: &ReplicaSelection) -> Result<Vec<ReplicaName>> {
+        let ReplicaSelection { region, target, .. } = selection;
+        let candidates = self.list_candidates(Fault::Wipe, selection).await?;
+        let selected = select_replicas(candidates, selection, false);
+        ensure!(!selected.is_empty(), "no replica of {region} fits target {target:?}");
+        Ok(selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)).collect())
+    }
+
+    pub(super) async fn wait_for_readiness(&self, selection: &ReplicaSelection) -> Result<()> {
+        for name in self.select_in_any_state(selection).await? {
+            self.get_controller().wait_until_ready(&name, RESTART_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn tamper_with_replicas(
         &mut self,
         tamper: &Tamper,
         stage: &Stage,
     ) -> Result<()> {
         let selection = tamper.get_selection();
-        let ReplicaSelection { region, target, .. } = &selection;
-        // Like a wipe, it applies to a replica in any state.
-        let candidates = self.list_candidates(Fault::Wipe, &selection).await?;
-        let selected = select_replicas(candidates, &selection, false);
-        ensure!(!selected.is_empty(), "no replica of {region} fits target {target:?}");
-        let names = Vec::from_iter(
-            selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)),
-        );
+        let (region, names) = (&selection.region, self.select_in_any_state(&selection).await?);
         let Tamper { alteration, rehash, .. } = *tamper;
         let tampering = Tampering { alteration, transfer: None, rehash };
         let rewrite = self.get_controller().tamper(&names, tampering).await?;

@@ -131,6 +131,7 @@ impl Runner {
             Action::Resume(selection) => self.apply_fault(Fault::Resume, selection, stage).await,
             Action::Rejoin(selection) => self.apply_fault(Fault::Rejoin, selection, stage).await,
             Action::Wipe(selection) => self.apply_fault(Fault::Wipe, selection, stage).await,
+            Action::WaitUntilReady(selection) => self.wait_for_readiness(selection).await,
             Action::Tamper(tamper) => self.tamper_with_replicas(tamper, stage).await,
             Action::Audit(_) => {
                 for omission in self.run_audit(stage).await? {

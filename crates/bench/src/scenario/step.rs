@@ -90,6 +90,8 @@ pub enum Action {
     RestoreDisk(ReplicaSelection),
     /// Flips bits in data directories.
     CorruptDisk(ReplicaSelection),
+    /// Waits until replicas are ready.
+    WaitUntilReady(ReplicaSelection),
 }
 
 /// The links that a `cut` or `heal` applies to.
@@ -368,6 +370,7 @@ impl Action {
             | Self::Rejoin(selection)
             | Self::Wipe(selection)
             | Self::CorruptDisk(selection)
+            | Self::WaitUntilReady(selection)
             | Self::SaveDisk(selection)
             | Self::RestoreDisk(selection) => selection.validate(scenario),
         }
