@@ -119,3 +119,13 @@ in a period costs a report two more bounds, which is not measured with many rang
 Without a period, `reconcile --require-final` looked only at the open counts, so it printed "Not final" and exited with 0: a cancelled hold is not open
 at its source, but its destination has yet to refuse it. It now always needs the proof. Replicas of 0.3 have no flows and cancel nothing, so there
 the open counts and the checkpoint are the proof.
+
+## One decision of finality
+
+`--region R --require-final --to T` printed a proof and exited with 0 while the source still held a transfer that R had refused. The printed line,
+`is_final` and the exit code each had their own conditions, and the two earlier fixes had each added one to the exit code alone. The evidence was
+incomplete too: R has one side of each channel, and neither side implies the other. A decided transfer can still be held, and a cancelled hold can
+still be undecided. Applying the other regions' open counts to a period would have been a third patch, and would never pass under traffic.
+
+The command now reads both sides of each of R's channels, and `conclude` derives all three results from one decision, which a table tests for every
+combination of options. The cost: `--region` sends each other region two more requests, which can each wait 4 s for a checkpoint.

@@ -4,6 +4,7 @@
 //! region without a report. So the command succeeds only if neither is the case.
 
 mod equations;
+mod finality;
 mod flows;
 mod text;
 mod witnesses;
@@ -11,7 +12,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use jiff::Timestamp;
@@ -21,9 +22,10 @@ use zledger_client::{Client, Error, FlowQuery};
 use zledger_console::{Monitor, Overview};
 
 use self::equations::find_violations;
+use self::finality::{Conclusion, conclude};
 use self::flows::{
     fetch_flows, fetch_period_end, find_flow_violations, merge_flows, pair_final_sides,
-    prove_finality, wait_until_final,
+    wait_until_final,
 };
 use self::text::{format_flows, format_report};
 use self::witnesses::{
@@ -64,6 +66,11 @@ impl Arguments {
     fn has_period(&self) -> bool {
         self.from.is_some() || self.to.is_some()
     }
+
+    /// Returns whether `region` is reported, and not only asked for its side of a channel.
+    fn is_reported(&self, region: &str) -> bool {
+        self.region.as_deref().is_none_or(|it| it == region)
+    }
 }
 
 /// What the command found, and what it could not check.
@@ -80,21 +87,24 @@ struct Verdict {
     /// The regions whose state at the report is in no checkpoint, so that no other region has
     /// compared it with their earlier history.
     unwitnessed_regions: Vec<String>,
-    /// Why a replica's alarms, or the checkpoint of a region other than `--region`, were not read.
+    /// Why a replica's alarms, or the checkpoint or reports of a region other than `--region`, were not read.
     unread_sources: Vec<String>,
     /// The URLs that returned no status. A region works without a minority of its replicas.
     unreachable_replicas: Vec<String>,
-    /// With `--region` and `--require-final`: the open holds of other regions for that one.
-    #[serde(skip)]
-    incoming_open_count: u64,
     /// Whether nothing failed, every transfer of the period is final, and a checkpoint proves it.
     is_final: bool,
 }
 
 /// What the regions reported. Each part is missing if no region gave it.
+#[derive(Default)]
 struct Reports {
     ledger: Option<Reconciliation>,
+    /// Both sides of each channel. With `--region`, only of its channels.
     flows: Option<FlowReport>,
+    /// With `--region` and without a period: the other regions' reports, with only their rows to it.
+    peer_ledgers: Vec<Reconciliation>,
+    /// The regions that have links, and no URL in the cluster file.
+    unlisted_regions: BTreeSet<String>,
 }
 
 #[derive(Serialize)]
@@ -108,36 +118,20 @@ struct Document<'a> {
 pub fn run(arguments: Arguments) -> Result<()> {
     run_to_completion(async {
         let session = arguments.options.open_session("auditor")?;
-        let (Reports { ledger, flows }, mut verdict) = check_ledger(&session, &arguments).await?;
-        let (failures, flows) = (verdict.list_failures().join("\n  "), flows.as_ref());
-        let report = &ledger.with_context(|| {
-            format!("no region returned a reconciliation report:\n  {failures}")
-        })?;
-        let proof = match flows {
-            None if arguments.require_final && !arguments.has_period() => {
-                prove_finality_without_flows(report, &verdict)
-            }
-            _ => prove_finality(flows, &verdict.unwitnessed_regions),
+        let (reports, mut verdict) = check_ledger(&session, &arguments).await?;
+        let Conclusion { finality, exit_result } = conclude(&arguments, &reports, &verdict);
+        let (Some(report), flows) = (&reports.ledger, reports.flows.as_ref()) else {
+            return exit_result;
         };
-        let finality = check_proof(&proof, report, &verdict, arguments.has_period());
-        verdict.is_final =
-            failures.is_empty() && proof.is_ok() && verdict.check_not_provisional().is_ok();
+        verdict.is_final = finality.is_ok();
         let mut text = format_report(report) + &flows.map(format_flows).unwrap_or_default();
-        if failures.is_empty() {
-            let response = proof.unwrap_or_else(|cause| format!("Not final: {cause}."));
+        if verdict.list_failures().is_empty() {
+            let response = finality.unwrap_or_else(|cause| format!("Not final: {cause}."));
             text += &format!("\n{}\n{response}", verdict.describe_success(report, flows));
         }
         let document = Document { report, flows, verdict: &verdict };
         print_document(arguments.options.json, &document, &text)?;
-        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
-        if arguments.require_final {
-            finality
-        } else if arguments.allow_provisional {
-            Ok(())
-        } else {
-            (verdict.check_not_provisional())
-                .context("the result is provisional, which only --allow-provisional accepts")
-        }
+        exit_result
     })
 }
 
@@ -153,16 +147,16 @@ async fn check_ledger(
     let (earlier_checkpoints, errors) = fetch_checkpoints(client, &all_regions).await;
     let mut verdict = Verdict::default();
     for (region, error) in &errors {
-        match require_final || regions.contains(region) {
-            true => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
-            false => verdict.unread_sources.push(format!("{region} gave no checkpoint: {error}")),
-        }
+        verdict.add_read_error(arguments, region, "checkpoint", error);
     }
     // Asking these again would only repeat the timeout.
     let is_available = |it: &String| !matches!(errors.get(it), Some(Error::Unavailable(_)));
     let regions: Vec<_> = regions.into_iter().filter(is_available).collect();
+    let peers = all_regions.iter().filter(|it| !arguments.is_reported(it));
+    let peers: Vec<_> = peers.filter(|it| !errors.contains_key(*it)).cloned().collect();
+    let queried_regions = [&regions[..], &peers].concat();
     if require_final {
-        wait_for_first_checkpoint(client, &regions).await;
+        wait_for_first_checkpoint(client, &queried_regions).await;
     }
     let end = if to.is_some() { to } else { fetch_period_end(client, &regions).await };
     if let Some((from, end)) = from.zip(end) {
@@ -170,15 +164,18 @@ async fn check_ledger(
     }
     let query = FlowQuery { from, to: end, bank, waits_for_checkpoint: false };
     if require_final {
-        wait_until_final(client, &regions, query).await;
+        wait_until_final(client, &queried_regions, query, only_region.as_deref()).await;
     }
-    if let Some(destination) = only_region.as_deref().filter(|_| require_final) {
-        for source in all_regions.iter().filter(|it| *it != destination && is_available(it)) {
-            verdict.add_incoming_holds(client, source, destination, bank).await;
-        }
-    }
+    // Only the source knows its holds: a checkpoint lacks those of a region that is cut off.
+    let peer_queries = peers.iter().filter(|_| !arguments.has_period());
+    let peer_queries = peer_queries.map(|region| client.wait_for_reconciliation(region, bank));
     let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
-    let reports = verdict.collect_reports(regions.iter().zip(join_all(queries).await));
+    let (results, peer_results) = tokio::join!(join_all(queries), join_all(peer_queries));
+    let reports = verdict.collect_reports(arguments, regions.iter().zip(results));
+    let mut peer_ledgers = verdict.collect_reports(arguments, peers.iter().zip(peer_results));
+    for report in &mut peer_ledgers {
+        report.banks.retain(|row| arguments.is_reported(&row.destination));
+    }
     verdict.violations.extend(find_violations(&reports)?);
     let (report, mut flows) = (merge_reports(reports), None);
     if let Some(report) = &report {
@@ -190,38 +187,35 @@ async fn check_ledger(
                 idle_timeout.max(client.get_timeout().saturating_sub(start_time.elapsed()));
         }
         verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
-        flows = verdict.check_flows(client, report, query, arguments.has_period()).await?;
+        let sources = report.sources.keys().map(ToString::to_string);
+        let flow_regions = Vec::from_iter(sources.chain(peers));
+        flows = verdict.check_flows(client, arguments, &flow_regions, query).await?;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
     verdict.add_alarms(&overview, report.as_ref());
     let names = overview.links.iter().map(|link| &link.destination);
-    for name in names.filter(|name| only_region.is_none() && !all_regions.contains(name)) {
+    let unlisted_regions: BTreeSet<_> =
+        names.filter(|it| !all_regions.contains(it)).cloned().collect();
+    for name in unlisted_regions.iter().filter(|_| only_region.is_none()) {
         let cause = "the cluster file has no URL of it; add one, or pass --region";
         verdict.unchecked_regions.insert(name.clone(), cause.into());
     }
-    Ok((Reports { ledger: report, flows }, verdict))
+    Ok((Reports { ledger: report, flows, peer_ledgers, unlisted_regions }, verdict))
 }
 
 impl Verdict {
-    /// Only the source knows its holds: a checkpoint lacks those of a region that is cut off.
-    async fn add_incoming_holds(
-        &mut self,
-        client: &Client,
-        source: &str,
-        destination: &str,
-        bank: Option<u16>,
-    ) {
-        match client.wait_for_reconciliation(source, bank).await {
-            Ok(report) => {
-                let rows = report.banks.iter().filter(|row| row.destination == destination);
-                self.incoming_open_count += rows.map(|row| row.open.count).sum::<u64>();
-            }
-            Err(error) => _ = self.unchecked_regions.insert(source.into(), error.to_string()),
+    /// A region other than `--region` only makes the result provisional, without `--require-final`.
+    fn add_read_error(&mut self, arguments: &Arguments, region: &str, item: &str, error: &Error) {
+        if arguments.require_final || arguments.is_reported(region) {
+            self.unchecked_regions.insert(region.into(), error.to_string());
+        } else {
+            self.unread_sources.push(format!("{region} gave no {item}: {error}"));
         }
     }
 
     fn collect_reports<'a, Report>(
         &mut self,
+        arguments: &Arguments,
         results: impl Iterator<Item = (&'a String, Result<Report, Error>)>,
     ) -> Vec<Report> {
         let mut reports = Vec::new();
@@ -231,29 +225,28 @@ impl Verdict {
                 Err(error) if error.has_code(ProblemCode::InternalError) => {
                     self.violations.push(format!("{region}: {error}"));
                 }
-                Err(error) => _ = self.unchecked_regions.insert(region.clone(), error.to_string()),
+                Err(error) => self.add_read_error(arguments, region, "report", &error),
             }
         }
         reports
     }
 
-    /// Reads and compares the flows of the sources of `report`. A replica of release 0.3 has none,
-    /// which is a failure only if the result `is_required`.
+    /// Reads and compares the flows of `regions`. A replica of release 0.3 has none, which is an
+    /// error only for a period.
     async fn check_flows(
         &mut self,
         client: &Client,
-        report: &Reconciliation,
+        arguments: &Arguments,
+        regions: &[String],
         query: FlowQuery,
-        is_required: bool,
     ) -> Result<Option<FlowReport>> {
-        let regions = Vec::from_iter(report.sources.keys().map(ToString::to_string));
         let query = FlowQuery { waits_for_checkpoint: true, ..query };
-        let results = fetch_flows(client, &regions, query).await;
+        let results = fetch_flows(client, regions, query, arguments.region.as_deref()).await;
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
-        if !is_required && errors.any(|error| error.has_code(ProblemCode::NotFound)) {
+        if !arguments.has_period() && errors.any(|error| error.has_code(ProblemCode::NotFound)) {
             return Ok(None);
         }
-        let flows = merge_flows(self.collect_reports(regions.iter().zip(results)));
+        let flows = merge_flows(self.collect_reports(arguments, regions.iter().zip(results)));
         self.violations.extend(flows.as_ref().map_or(Ok(Vec::new()), find_flow_violations)?);
         Ok(flows)
     }
@@ -348,73 +341,4 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
     }
     merged.banks.sort_by(|first, second| first.source.cmp(&second.source));
     Some(merged)
-}
-
-/// Returns the result of `--require-final`, which always needs the `proof`: a cancelled hold is not
-/// open at its source, but its destination has yet to refuse it.
-fn check_proof(
-    proof: &Result<String, String>,
-    report: &Reconciliation,
-    verdict: &Verdict,
-    has_period: bool,
-) -> Result<()> {
-    if !has_period {
-        check_finality(report, verdict)?;
-    }
-    proof.as_ref().map_err(|cause| anyhow!("the report is not final: {cause}"))?;
-    verdict.check_not_provisional()
-}
-
-/// For replicas of release 0.3, which report no flows and cancel no hold.
-fn prove_finality_without_flows(
-    report: &Reconciliation,
-    verdict: &Verdict,
-) -> Result<String, String> {
-    check_finality(report, verdict).map_err(|error| error.to_string())?;
-    let Reconciliation { checkpoint, root, .. } = report;
-    Ok(format!("Every transfer is final. Proof: checkpoint {checkpoint}, root {root}."))
-}
-
-fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
-    let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
-    let open_count = open_count + verdict.incoming_open_count;
-    ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
-    for (region, source) in &report.sources {
-        ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
-    }
-    verdict.check_not_provisional()
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::equations::tests::build_report;
-    use super::*;
-
-    #[test]
-    fn a_final_report_is_covered_and_witnessed_and_has_no_open_hold() {
-        let check = |edits: &[_], unwitnessed_regions| {
-            let verdict = Verdict { unwitnessed_regions, ..Verdict::default() };
-            check_finality(&build_report(edits), &verdict).map_err(|it| it.to_string())
-        };
-        let edits = [("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false))];
-        assert_eq!(check(&edits[..1], vec![]), Ok(()));
-        assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
-        assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
-        assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
-    }
-
-    #[test]
-    fn a_report_without_open_holds_is_final_only_with_a_proof() {
-        let (report, verdict) =
-            (build_report(&[("/banks/0/open/count", json!(0))]), Verdict::default());
-        for has_period in [false, true] {
-            let check = |proof| check_proof(&proof, &report, &verdict, has_period);
-            assert!(check(prove_finality_without_flows(&report, &verdict)).is_ok());
-            let error = check(Err("a transfer may be open in sg to fra".into())).unwrap_err();
-            assert!(error.to_string().contains("open in sg to fra"), "{error}");
-        }
-        assert!(prove_finality_without_flows(&build_report(&[]), &verdict).is_err());
-    }
 }

@@ -156,6 +156,32 @@ async fn an_isolated_replica_of_the_witness_does_not_hide_a_rollback() {
 }
 
 #[tokio::test]
+async fn a_region_is_not_final_until_the_other_side_of_its_channel_is() {
+    let cluster = TestCluster::start_without_detours(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.run_text("reconcile --require-final --timeout 60").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
+    })
+    .await;
+    let transfer = crate::support::build_transfer("sg:1:1", "fra:2:1", 500);
+    cluster.send_transfer(&transfer).await;
+    // The cancellation ends the hold in sg, and fra has yet to refuse it.
+    cluster.run_text(&format!("transfer cancel {} --bank 1 --region sg", transfer.id)).await;
+    let end = cluster.run_json("reconcile --allow-provisional").await["flows"]["to"].clone();
+    let command = format!("reconcile --region sg --to {}", end.as_str().unwrap());
+    let text = cluster.run_failing(&format!("{command} --require-final --timeout 10")).await;
+    assert!(text.contains("may be open in sg to fra") && !text.contains("Proof"), "{text}");
+    let report = cluster.run_json(&format!("{command} --allow-provisional")).await;
+    assert_eq!(report["verdict"]["is_final"], false);
+
+    cluster.controller.heal(None, false).await.unwrap();
+    let text = cluster.run_text(&format!("{command} --require-final --timeout 60")).await;
+    assert!(text.contains("is final. Proof: checkpoint"), "{text}");
+}
+
+#[tokio::test]
 async fn a_region_with_an_incoming_hold_is_not_final() {
     let cluster = start_reconciled(&["sg", "fra"], 1).await;
     cluster.run_text("admin drain pause --region sg").await;

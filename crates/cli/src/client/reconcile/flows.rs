@@ -20,16 +20,30 @@ pub(super) async fn fetch_period_end(client: &Client, regions: &[String]) -> Opt
     sources.map(|source| source.time).max()?.checked_add(SignedDuration::from_millis(1)).ok()
 }
 
+/// Returns the report of each of `regions`, with only the channels from or to `only_region`.
 pub(super) async fn fetch_flows(
     client: &Client,
     regions: &[String],
     query: FlowQuery,
+    only_region: Option<&str>,
 ) -> Vec<Result<FlowReport, Error>> {
-    join_all(regions.iter().map(|region| client.get_flows(region, query))).await
+    let mut results = join_all(regions.iter().map(|region| client.get_flows(region, query))).await;
+    if let Some(region) = only_region {
+        for report in results.iter_mut().flatten() {
+            report.outgoing.retain(|it| it.source == region || it.destination == region);
+            report.incoming.retain(|it| it.source == region || it.destination == region);
+        }
+    }
+    results
 }
 
 /// Returns once the period is final in all `regions`, or after the client's timeout.
-pub(super) async fn wait_until_final(client: &Client, regions: &[String], query: FlowQuery) {
+pub(super) async fn wait_until_final(
+    client: &Client,
+    regions: &[String],
+    query: FlowQuery,
+    only_region: Option<&str>,
+) {
     let deadline = Instant::now() + client.get_timeout();
     let is_pending = |result: &Result<FlowReport, Error>| {
         result.as_ref().is_ok_and(|report| {
@@ -37,7 +51,7 @@ pub(super) async fn wait_until_final(client: &Client, regions: &[String], query:
             report.stopped_regions.is_empty() && !is_recovered
         })
     };
-    while fetch_flows(client, regions, query).await.iter().any(is_pending)
+    while fetch_flows(client, regions, query, only_region).await.iter().any(is_pending)
         && Instant::now() < deadline
     {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -109,12 +123,11 @@ pub(super) fn find_flow_violations(report: &FlowReport) -> Result<Vec<String>> {
     Ok(violations)
 }
 
-/// Returns the statement that the period is final, or else why it cannot be made.
-pub(super) fn prove_finality(
-    report: Option<&FlowReport>,
-    unwitnessed_regions: &[String],
-) -> Result<String, String> {
-    let report = report.ok_or("a region gave no report of its flows")?;
+/// Returns the statement that the period is final, or else why `report` does not show it.
+///
+/// It takes both sides of each channel: a transfer that its destination has decided can still be
+/// held at its source, and a hold that its source has cancelled can still be undecided.
+pub(super) fn prove_period_final(report: &FlowReport) -> Result<String, String> {
     let FlowReport { checkpoint, root, .. } = report;
     let to = report.to.ok_or("no region gave its time")?;
     let start = report.from.map(|from| format!("from {from} and ")).unwrap_or_default();
@@ -128,13 +141,15 @@ pub(super) fn prove_finality(
             "a {subject} may be open in {channels}; the count of open holds is {open_count}"
         ));
     }
+    let outgoing = BTreeSet::from_iter(report.outgoing.iter().map(format_channel));
+    let incoming = BTreeSet::from_iter(report.incoming.iter().map(format_channel));
+    if let Some(channel) = outgoing.symmetric_difference(&incoming).next() {
+        return Err(format!("only one side of the channel from {channel} was read"));
+    }
     if !report.is_covered {
         return Err(format!("checkpoint {checkpoint} does not cover the period"));
     }
-    match unwitnessed_regions {
-        [] => Ok(format!("Every {subject} is final. Proof: checkpoint {checkpoint}, root {root}.")),
-        regions => Err(format!("no checkpoint has the current state of {}", regions.join(", "))),
-    }
+    Ok(format!("Every {subject} is final. Proof: checkpoint {checkpoint}, root {root}."))
 }
 
 fn format_channel<Row>(channel: &ChannelFlows<Row>) -> String {
@@ -156,12 +171,12 @@ fn format_side(side: Option<(&Tally, Option<&Tally>)>) -> String {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use serde_json::{Value, json};
 
     use super::*;
 
-    fn build_flows(edits: &[(&str, Value)]) -> FlowReport {
+    pub fn build_flows(edits: &[(&str, Value)]) -> FlowReport {
         let (credited, returned) =
             (json!({"count": 3, "amount": "3.25"}), json!({"count": 2, "amount": "2.00"}));
         let mut document = json!({
@@ -195,21 +210,6 @@ mod tests {
             let violations = find_flow_violations(&build_flows(&[(pointer, value)])).unwrap();
             assert!(matches!(&violations[..], [only] if only.contains(expected)), "{violations:?}");
         }
-    }
-
-    #[test]
-    fn a_final_period_is_covered_and_witnessed_and_has_no_open_channel() {
-        let prove = |edits: &[_], regions: &[_]| prove_finality(Some(&build_flows(edits)), regions);
-        assert!(prove(&[], &[]).unwrap().contains("checkpoint 7, root ab"));
-        for (pointer, expected) in [
-            ("/outgoing/0/is_final", "open in sg to fra"),
-            ("/incoming/0/is_final", "open in sg to fra"),
-            ("/is_covered", "does not cover"),
-        ] {
-            assert!(prove(&[(pointer, json!(false))], &[]).unwrap_err().contains(expected));
-        }
-        assert!(prove(&[], &["sg".into()]).unwrap_err().contains("state of sg"));
-        assert!(prove_finality(None, &[]).is_err());
     }
 
     #[test]
