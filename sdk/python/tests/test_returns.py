@@ -1,5 +1,6 @@
 """Returns and business-day statements."""
 
+import re
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
@@ -66,6 +67,25 @@ def test_payment_is_returned_by_its_uetr(cluster: LocalCluster) -> None:
     ):
         with pytest.raises(InvalidReceiptError):
             check_proven_statuses(report, other, events)
+
+
+@pytest.mark.parametrize("reference", [None, "Invoice 1"])
+@pytest.mark.parametrize("reason", ["", "<RtrRsnInf><Rsn><Cd>AM09</Cd></Rsn></RtrRsnInf>"])
+def test_pacs004_return_of_a_json_transfer_has_no_end_to_end_id(
+    cluster: LocalCluster, reference: str | None, reason: str
+) -> None:
+    payer, payee = cluster.open_account("sg", 1, "30"), cluster.open_account("sg", 2, "1")
+    sender, receiver = cluster.create_client("bank-1"), cluster.create_client("bank-2")
+    original = build_transfer(payer, payee, "30").model_copy(update={"reference": reference})
+    assert sender.send_transfer(original).status is Status.SETTLED
+    message = RETURN_EXAMPLE.replace(EXAMPLE_UETR, str(original.id))
+    message = re.sub("<OrgnlEndToEndId>.*", "", re.sub("<RtrRsnInf>.*", reason, message))
+    assert receiver.submit_iso20022("sg", message.encode()).group_status == "ACSC"
+    [listed] = receiver.list_returns("sg", original.id, bank=1).returns
+    for client in (sender, receiver):
+        transfer = client.get_transfer("sg", listed.id, bank=2)
+        assert transfer.iso20022 is not None
+        assert (transfer.status, transfer.iso20022.end_to_end_id) == (Status.SETTLED, None)
 
 
 def test_return_of_an_unknown_payment_is_pending_and_cannot_be_rejected_without_a_receipt(

@@ -201,7 +201,7 @@ class EventDecoder:
             reader.raise_version(4)
         self._payment = Iso20022Payment(
             message_type=message_type,
-            end_to_end_id=end_to_end_id,
+            end_to_end_id=end_to_end_id or None,
             instruction_id=reader.read_optional(reader.read_text),
             transaction_id=reader.read_optional(reader.read_text),
             uetr=reader.read_optional(self._read_id),

@@ -191,7 +191,8 @@ def _is_event_of(payment: Element, event: Event) -> bool:
             and str(parsed_uetr or "") in f"{link.original_id} {_describe_ids(event)}"
         )
     elif event.payment:
-        has_ids = (event.payment.end_to_end_id, event.payment.uetr) == (end_to_end_id, parsed_uetr)
+        recorded_ids = (event.payment.end_to_end_id or "", event.payment.uetr)
+        has_ids = recorded_ids == (end_to_end_id, parsed_uetr)
     else:
         # Protocol version 1 has the ids in the reference, and may have only the start of this one.
         start, _, fields = str(event.fields["reference"]).rpartition(" [")
