@@ -109,3 +109,10 @@ In the first two rows, local p99 was 240 to 430 ms, and the detour was at times 
 - **A detour counts as reaching the region** (`bug-033`). A follower's handshake can succeed on a link that carries no session,
   and each handover would interrupt local payments and the detour. The cost: a leader that alone has lost its route
   stays, and its region keeps the detour's latency until an operator moves the leadership.
+
+## Calls over an autonomous link
+
+The lookup of an ISO 20022 payment in other regions refused every `autonomous` link without a call, to save the timeout. A link with a detour
+stays in that mode, so local payments were `PDNG` for a whole outage, beside transfers that settled. The lookup now refuses only a link without
+any path: no probe reply and no detour. The other readers of the mode refuse no call. One shortens a report's wait for a checkpoint when every link
+is autonomous, and the mirror defers its one-time rebuild, which no read needs.

@@ -24,7 +24,11 @@ pub const BICS: [&str; 3] = ["AAAASGSG", "BBBBSGSG", "CCCCDEFF"];
 
 /// Gives banks 1 and 2 of `sg`, and bank 3 of `fra`, a BIC and a default account with 1000 yen.
 pub async fn start_cluster(replica_count: u8) -> TestCluster {
-    let cluster = TestCluster::start(&REGIONS, replica_count).await;
+    start_cluster_in_regions(&REGIONS, replica_count).await
+}
+
+async fn start_cluster_in_regions(regions: &[&str], replica_count: u8) -> TestCluster {
+    let cluster = TestCluster::start(regions, replica_count).await;
     for ((bank, bic), account) in (1..).zip(BICS).zip(["sg:1:1", "sg:2:1", "fra:3:1"]) {
         cluster.open_account(account, 1000).await;
         let command =

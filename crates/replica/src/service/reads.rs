@@ -155,9 +155,7 @@ impl<P: Ports> Service<P> {
                 context.genesis.get_region_name(region)
             )));
         }
-        let is_autonomous =
-            |it: &RegionId| view.peers[it.index()].link.mode == LinkMode::Autonomous;
-        if let Some(region) = regions().find(is_autonomous) {
+        if let Some(region) = regions().find(|&it| self.is_unreachable(it)) {
             return Err(create_error(region));
         }
         // It covers the callee's read, the round trip and one retransmission, and `lookup`.
@@ -178,6 +176,16 @@ impl<P: Ports> Service<P> {
             }
         }
         Ok(transfers)
+    }
+
+    /// Returns whether a call to `region` could only time out. The link's mode alone does not show
+    /// that: an autonomous link that is slow or has a detour still carries calls.
+    fn is_unreachable(&self, region: RegionId) -> bool {
+        let link = self.context.history.get_view().peers[region.index()].link;
+        let gateway = self.context.gateway.get();
+        link.mode == LinkMode::Autonomous
+            && gateway.round_trips_ms.get(region.index()).copied().flatten().is_none()
+            && !gateway.detours.contains_key(&region)
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.

@@ -3,7 +3,7 @@
 use futures_util::future::join_all;
 use zledger_client::{
     Error,
-    api::{LinkMode, Uuid},
+    api::{LinkMode, LinkRoute, Uuid},
 };
 use zledger_iso20022::{ReportSummary, TransactionSummary};
 use zledger_testbed::{ReplicaName, relay::LinkConditions};
@@ -348,6 +348,34 @@ async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
         wait_until("a new payment settles", async || submit_text(&cluster, &new).await == "ACSC")
             .await;
     }
+}
+
+#[tokio::test]
+async fn remote_lookup_takes_a_detour_or_a_slow_autonomous_link() {
+    let cluster = super::start_cluster_in_regions(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("fra:1:1", 100_000).await;
+    cluster.run_text("admin bank set 1 --debit-scope any").await;
+    let check_lookups = async |route| {
+        wait_until(&format!("the autonomous link has the route {route}"), async || {
+            let link = cluster.get_link("sg", "fra").await;
+            (link.mode, link.route) == (LinkMode::Autonomous, Some(route))
+        })
+        .await;
+        let ids = format!("EndToEndId={} UETR", Uuid::new_v4().simple());
+        let new = add_flag(&format_payment("N", &ids));
+        wait_until("a new payment settles", async || submit_text(&cluster, &new).await == "ACSC")
+            .await;
+        wait_for_remote_original(&cluster, &prepare_remote_resend(&cluster).await).await;
+    };
+    cluster.controller.cut(Some(super::REGIONS), false).await.unwrap();
+    check_lookups(LinkRoute::Detour).await;
+
+    cluster.run_text("admin detour off").await;
+    let link = cluster.controller.get_link(super::REGIONS).await.unwrap();
+    let slow_link = LinkConditions { rtt_ms: 700.0, ..link };
+    cluster.controller.set_link(super::REGIONS, slow_link).await.unwrap();
+    cluster.controller.heal(None, false).await.unwrap();
+    check_lookups(LinkRoute::Direct).await;
 }
 
 #[tokio::test]
