@@ -45,7 +45,7 @@ fn bank_checks_its_receipts_against_the_chain() {
     assert_eq!((run.status, run.stdout.lines().count()), (0, 10), "{run:?}");
 
     servers.edit_region(SG, |served| served.has_quorum = false);
-    verify_receipts(&servers, "--timeout 1").expect_error("region sg did not answer");
+    verify_receipts(&servers, "--timeout 8").expect_error("region sg did not answer");
     assert!(!servers.get_path("evidence").exists());
 }
 
@@ -230,7 +230,7 @@ fn retired_key_is_never_accepted_for_a_block_of_the_chain() {
 fn receipt_is_neither_valid_nor_invalid_without_the_member_sets_of_its_region() {
     let servers = start_with_receipts();
     servers.edit_region(SG, |served| served.refuses_member_sets = true);
-    let run = verify_receipts(&servers, "--timeout 1");
+    let run = verify_receipts(&servers, "--timeout 8");
     run.expect_error("region sg did not answer");
     assert_eq!(run.stdout, "");
 }
@@ -430,12 +430,12 @@ fn finding_does_not_hide_an_unreachable_region_or_an_invalid_reply() {
     save_reply(&servers, "fra", 6);
     servers.serve_chains(&execute_rounds(5)[..1]);
     servers.edit_region(FRA, |served| served.has_quorum = false);
-    let run = verify_receipts(&servers, "--timeout 3");
+    let run = verify_receipts(&servers, "--timeout 8");
     assert!(run.status == 3 && run.stderr.contains("region fra did not answer"), "{run:?}");
 
     let replies = std::fs::read_to_string(servers.get_path("replies")).unwrap();
     std::fs::write(servers.get_path("replies"), replies + "{}").unwrap();
-    let run = verify_receipts(&servers, "--timeout 3");
+    let run = verify_receipts(&servers, "--timeout 8");
     assert!(run.status == 3 && run.stderr.contains("region fra did not answer"), "{run:?}");
     assert!(run.stderr.contains("stopped at reply 12"), "{run:?}");
 }

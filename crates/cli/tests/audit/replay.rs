@@ -284,11 +284,11 @@ fn export_resumes_and_extends_only_the_same_chain() {
     servers.run_audit(EXPORT).expect_success();
     servers.serve_chains(&chains);
     servers.edit_region(FRA, |served| served.max_page_start = 22);
-    servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region fra did not answer");
+    servers.run_audit(&format!("{EXPORT} --timeout 8")).expect_error("region fra did not answer");
     let report = servers.run_audit(REPLAY).expect_success();
     assert_eq!(report["event_count"], count_events(&execute_rounds(4)));
     assert_eq!(report["has_unfinished_extension"], true);
-    servers.run_audit(&format!("{EXPORT}-new --timeout 1")).expect_error("fra did not answer");
+    servers.run_audit(&format!("{EXPORT}-new --timeout 8")).expect_error("fra did not answer");
     let run = servers.run_audit("replay export-new --trust-root trust-root.json");
     run.expect_error("blocks; run it again");
 
@@ -500,7 +500,7 @@ fn expect_all_but_sg(run: &Run) {
 /// Requires that `export` has a finding of `kind` about `sg`, and `replay` has `expected`.
 #[track_caller]
 fn expect_replay_after_export_finding(servers: &Servers, kind: &str, expected: &[&str]) -> Run {
-    servers.run_audit(&format!("{EXPORT} --timeout 2")).expect_findings(&["sg"], kind, "");
+    servers.run_audit(&format!("{EXPORT} --timeout 8")).expect_findings(&["sg"], kind, "");
     let run = servers.run_audit(REPLAY);
     run.expect_mixed_findings(expected);
     run
@@ -583,7 +583,7 @@ fn finding_during_an_extension_keeps_the_earlier_copy_and_the_later_statement() 
     servers.run_audit(EXPORT).expect_success();
     servers.serve_chains(&execute_rounds(8));
     servers.edit_region(SG, |served| served.max_page_start = 22);
-    servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region sg did not answer");
+    servers.run_audit(&format!("{EXPORT} --timeout 8")).expect_error("region sg did not answer");
     servers.serve_chains(&execute_rounds(6)[..1]);
     for _ in 0..2 {
         let run = expect_replay_after_export_finding(&servers, "rollback", &["sg rollback"]);

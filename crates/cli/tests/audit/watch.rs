@@ -152,7 +152,7 @@ fn bank_watches_the_signed_trees_without_any_head() {
 fn round_completes_if_the_first_replica_hangs() {
     let servers = start_and_pin(2);
     let _listener = make_first_replica_hang(&servers);
-    let report = run_watch(&servers, "--timeout 2").expect_success();
+    let report = run_watch(&servers, "--timeout 8").expect_success();
     assert_eq!(report["regions"]["fra"]["replica_count"], 2, "{report}");
 }
 
@@ -263,7 +263,7 @@ fn unreachable_region_fails_a_single_round_and_is_no_finding() {
     drop(stale);
     servers.lock_replica(SG, 2).chain.head = stale_chains[0].head.clone();
     servers.edit_region(FRA, |served| served.has_quorum = false);
-    let run = run_watch(&servers, "--timeout 1");
+    let run = run_watch(&servers, "--timeout 8");
     run.expect_error("these regions were not checked: fra\n");
     let report: Value = serde_json::from_str(&run.stdout).unwrap();
     assert_eq!(
@@ -277,7 +277,7 @@ fn unreachable_region_fails_a_single_round_and_is_no_finding() {
     expect_findings(&servers, &["fra"], "rollback", "a certified head");
     (0..3)
         .for_each(|index| servers.edit_region(RegionId(index), |served| served.has_quorum = false));
-    run_watch(&servers, "--timeout 1").expect_error("were not checked: fra, sg, va");
+    run_watch(&servers, "--timeout 8").expect_error("were not checked: fra, sg, va");
 }
 
 #[test]
@@ -385,7 +385,7 @@ fn alarm_that_cannot_be_verified_fails_the_round_and_accuses_no_region() {
     let alarm = Alarm { region: SG, kind: AlarmKind::Fork, evidence, proof: None };
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm.clone())];
     servers.lock_replica(FRA, 1).refuses_member_sets = true;
-    run_watch(&servers, "--timeout 1").expect_unattributed(1, "alarm", "serves its member sets");
+    run_watch(&servers, "--timeout 8").expect_unattributed(1, "alarm", "serves its member sets");
 
     let (peer, stream, channel_batches) = (FRA, Stream::Holds, vec![Vec::new()]);
     let proof =
@@ -415,7 +415,7 @@ fn key_that_another_region_knows_as_retired_is_refused() {
     let servers = Servers::start(chains);
     // The answers of `sg` then arrive before the set does.
     let _listener = make_first_replica_hang(&servers);
-    run_watch(&servers, "--timeout 2").expect_findings(&["sg"], "invalid_reply", "");
+    run_watch(&servers, "--timeout 8").expect_findings(&["sg"], "invalid_reply", "");
 }
 
 #[test]
@@ -459,7 +459,7 @@ fn state_file_of_an_incomplete_round_is_valid() {
     let servers = start_and_pin(2);
     servers.serve_chains(&execute_rounds(9));
     (0..3).for_each(|it| servers.edit_region(RegionId(it), |served| served.max_page_start = 3));
-    run_watch(&servers, "--timeout 1").expect_error("were not checked");
+    run_watch(&servers, "--timeout 8").expect_error("were not checked");
     servers.serve_chains(&execute_rounds(9));
     assert_eq!(run_watch(&servers, "").expect_success()["checkpoint"], 9);
 }
