@@ -116,3 +116,33 @@ The lookup of an ISO 20022 payment in other regions refused every `autonomous` l
 stays in that mode, so local payments were `PDNG` for a whole outage, beside transfers that settled. The lookup now refuses only a link without
 any path: no probe reply and no detour. The other readers of the mode refuse no call. One shortens a report's wait for a checkpoint when every link
 is autonomous, and the mirror defers its one-time rebuild, which no read needs.
+
+## Flapping, lossy and narrow links
+
+A process test on a loaded machine had a payment of 11.8 s beside a flapping or lossy link, against the limit of 10 s. The simulator showed a cause
+that needs no load. One probe reply starts the hold-down, and no detour was dialled while the hold-down was about to end. It is cancelled only by
+the silence timeout, so a link that answered just before each timeout never recovered and never got a detour, and its holds waited for the flush
+at 30 s. A link that has been quiet for 1 s no longer counts as recovering.
+
+The oldest hold's age in 60 s, the worst of five seeds, with 3 x 1 replicas, default thresholds and round trips of 160 ms directly and 376 ms over the relay.
+The loss applied to messages and to both directions of a probe, in a temporary patch of the simulator, which otherwise has one loss rate for all links.
+
+| Direct link | Before | After |
+|---|---|---|
+| Cut | 4.4 s | 4.4 s |
+| Down 2.0 s, up 0.7 s | 2.1 s | 2.1 s |
+| Down 2.8 s, up 0.7 s | 31.3 s | 2.8 s |
+| Down 3.1 s, up 0.7 s | 11.4 s | 5.9 s |
+| Down 3.3 s, up 1.5 s | 8.6 s | 6.6 s |
+| Down 3.5 s, up 0.7 s | 7.8 s | 6.4 s |
+| Down 4 or 6 s, up 0.7 s | 4.4 s | 4.4 s |
+| Loss of 30%; 50% | 1.6 s; 3.0 s | 1.6 s; 3.0 s |
+| Loss of 60%; 75% | 4.3 s; 6.0 s | 5.7 s; 6.5 s |
+
+Two cases remain, and neither was changed:
+
+- **Loss.** A link that answers one probe in 3 s stays direct. The simulator repeats a lost message after one round trip, whereas QUIC backs off
+  exponentially, so the last two rows are lower bounds.
+- **A narrow link.** At 1 Mbit/s a process test built a backlog beside an idle detour. Probes do not queue behind holds, so the round trip stays low
+  and the link `connected`. The simulator has no link rates, and cannot show it. The backlog's age is no safe trigger: every drain has an old backlog, and a
+  detour has at most 45% of a link's rate. It needs a comparison of the two paths' measured rates, and a rule for returning to a link that carries no load.

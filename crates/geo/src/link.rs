@@ -49,7 +49,7 @@ pub(crate) enum DirectCondition {
     Quiet,
     /// It is autonomous, and about to carry the holds again.
     Recovering,
-    /// It is autonomous, and is slow or in a long hold-down.
+    /// It is autonomous, and is slow, in a long hold-down, or has stopped answering during one.
     Degraded,
     /// It is autonomous, and does not answer.
     Silent,
@@ -87,8 +87,8 @@ impl LinkMonitor {
 
     pub fn get_direct_condition(&self, now: Now, peer: &PeerView) -> DirectCondition {
         let time_ms = now.monotonic_ms();
+        let is_quiet = time_ms - self.last_contact_ms >= QUIET_MS;
         if self.state.mode != LinkMode::Autonomous {
-            let is_quiet = time_ms - self.last_contact_ms >= QUIET_MS;
             return if is_quiet { DirectCondition::Quiet } else { DirectCondition::Working };
         }
         let is_flushing =
@@ -98,7 +98,8 @@ impl LinkMonitor {
         });
         match self.get_rtt_ms() {
             None => DirectCondition::Silent,
-            Some(_) if is_recovering => DirectCondition::Recovering,
+            // Only a reply can end the hold-down, and a flapping link restarts it each time.
+            Some(_) if is_recovering && !is_quiet => DirectCondition::Recovering,
             Some(_) => DirectCondition::Degraded,
         }
     }

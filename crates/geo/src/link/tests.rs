@@ -188,3 +188,18 @@ fn square_waves_cause_few_mode_changes_and_strand_nothing() {
         }
     }
 }
+
+#[test]
+fn link_that_stops_answering_during_its_hold_down_allows_a_detour() {
+    let get_condition = |trace: &Trace| {
+        let now = Now { monotonic_us: trace.time_ms * 1000, unix_ms: trace.time_ms };
+        trace.monitor.get_direct_condition(now, &trace.peer)
+    };
+    let mut trace = Trace::connect();
+    trace.degrade_link();
+    trace.run_for(4000, |_| None);
+    trace.run_for(700, |_| Some(200));
+    assert_eq!(get_condition(&trace), DirectCondition::Recovering);
+    trace.run_for(200 + QUIET_MS, |_| None);
+    assert_eq!(get_condition(&trace), DirectCondition::Degraded);
+}
