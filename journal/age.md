@@ -66,6 +66,8 @@ Release 0.1.0 at the reference load, with 3 replicas and 2.6 transfers in a bloc
 
 Both start with protocol version 2, because a replica may return to 0.1.0 until then. The summary adds 3.7 B per id, and the sections of state roots add 12 B per transfer. A later run took 78 B without the index, but it had 14 transfers in a block, so the two do not compare. Calculated for 9 in a block and with the index, the total falls from 114 to 97 B. The log is half of that, and only compression would cut it further. The parcels' trees would save another 4 B, at the cost of hashing in a drain, and stay as they are.
 
+The omission had a race. A block's leaf was appended before its record, and a read of old blocks verifies them against the tree's newest head. In between, that read found too few records and reported corruption, so a healthy replica restarted and rebuilt its derived files. Under 10,000 reads of old transfers a second on a busy machine, all six replicas of a 2 x 3 run did so, twelve times in a minute. No answer was wrong. The record is now appended first.
+
 An idle replica of 3 x 7 grew by 21.1 MB an hour, nine tenths of it heads and checkpoints. It now grows by 1.5 MB, measured over 96 s after five idle minutes.
 
 - **Sealing less often** was rejected: a restarted replica answers only after a certified head, and alerts watch the head's age. Only the publication backs off.

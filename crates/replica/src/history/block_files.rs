@@ -69,8 +69,9 @@ impl BlockFiles {
                 let (start, rest) = split_before_previous(record)?;
                 Some([&[CHAINED_TAG], &start[1..], rest.strip_prefix(&previous.0)?].concat())
             });
-        self.tree.append(header_hash)?;
-        self.records.0.append(chained.as_deref().unwrap_or(record))
+        // A reader of the tree computes its newest leaves from their records, so those come first.
+        self.records.0.append(chained.as_deref().unwrap_or(record))?;
+        self.tree.append(header_hash)
     }
 
     /// Returns the root of the tree and a hash of the last records, as of `length` blocks.
@@ -145,7 +146,7 @@ fn create_record_error(index: u64) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use zledger_merkle::{MemoryTree, prove_inclusion};
+    use zledger_merkle::{MemoryTree, NodeSource, prove_inclusion};
     use zledger_state::BlockResults;
     use zledger_storage::MemoryDisk;
     use zledger_types::{RegionId, TreeHead};
@@ -209,6 +210,23 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn every_leaf_of_the_tree_is_readable_during_an_append() {
+        let files = BlockFiles::open(&(Arc::new(MemoryDisk::new()) as _), "blocks", 0, 1).unwrap();
+        files.start_compact_layout().unwrap();
+        let chain = create_chain(50_000);
+        files.append(&chain[0].0, chain[0].1).unwrap();
+        std::thread::scope(|scope| {
+            let appender = scope.spawn(|| {
+                chain[1..].iter().for_each(|(record, hash)| files.append(record, *hash).unwrap());
+            });
+            while !appender.is_finished() {
+                let index = files.tree.len() - 1;
+                assert_eq!(files.tree.get_node(0, index).unwrap(), chain[index as usize].1);
+            }
+        });
     }
 
     #[test]
