@@ -104,6 +104,8 @@ struct State {
     samples: Vec<Sample>,
     /// Region and kind.
     alarms: BTreeSet<(String, String)>,
+    /// By region and replica, the first corruption that it reported.
+    damages: BTreeMap<(usize, usize), String>,
 }
 
 /// Dropping it stops the polls.
@@ -126,6 +128,7 @@ impl Monitor {
             warnings: Vec::new(),
             samples: Vec::new(),
             alarms: BTreeSet::new(),
+            damages: BTreeMap::new(),
         }));
         let mut tasks = JoinSet::new();
         for region in 0..region_count {
@@ -205,6 +208,9 @@ impl State {
         match &result {
             Ok(status) => {
                 self.poll_failures.remove(&key);
+                if let Some(damage) = &status.storage.last_damage {
+                    self.damages.entry(key).or_insert_with(|| damage.clone());
+                }
                 self.update_latest(context, region, status);
             }
             Err(error) => {

@@ -286,6 +286,10 @@ impl Runner {
         }
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));
+        let is_new = self.record.initial_sample.is_none();
+        if is_new && !self.context.scenario.steps.iter().any(|step| step.action.can_damage_disk()) {
+            self.record.errors.extend(self.monitor.list_damages());
+        }
         self.record.report.alarms = self.monitor.list_alarms();
         self.record.report.warnings.extend(self.monitor.take_warnings());
         let get_name = |&region: &usize| self.context.get_region_name(region).to_owned();

@@ -41,6 +41,15 @@ impl Monitor {
         Ok(())
     }
 
+    /// Describes each replica that has reported corruption, even if it has repaired that since.
+    pub fn list_damages(&self) -> Vec<String> {
+        let describe = |(&(region, replica), damage): (&(usize, usize), &String)| {
+            let name = self.context.get_region_name(region);
+            format!("replica {name}-{replica} reported corruption: {damage}")
+        };
+        self.state.lock().damages.iter().map(describe).collect()
+    }
+
     /// Fails if a member is quarantined, which lasts until its data directory is replaced.
     pub fn check_quarantines(&self) -> Result<()> {
         let state = self.state.lock();

@@ -319,6 +319,20 @@ impl Action {
         )
     }
 
+    /// Returns whether a replica may rightly report corruption after the action.
+    pub(crate) fn can_damage_disk(&self) -> bool {
+        matches!(
+            self,
+            Self::External(_)
+                | Self::Kill(_)
+                | Self::Wipe(_)
+                | Self::Tamper(_)
+                | Self::SaveDisk(_)
+                | Self::RestoreDisk(_)
+                | Self::CorruptDisk(_)
+        )
+    }
+
     fn validate(&self, scenario: &Scenario) -> Result<()> {
         match self {
             Self::Run { seconds } => ensure_range("seconds", *seconds, 0.0, MAX_SECONDS),
