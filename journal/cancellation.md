@@ -174,6 +174,24 @@ checkpoint does not show that this peer has verified the head. So the activation
 execution. The contract is that a channel of an upgraded ledger allows cancellation only after a confirmation. A leader whose head the peer has
 already accepted confirms in the next block, even in an outage. The cost falls on a region that changes its leader and activates in one outage.
 
+## A confirmation by a deposed leader
+
+The gateway confirmed a head once the peer's status showed that it had verified it. That is the memory of one gateway. A deposed leader of the peer,
+whose view lacks its successor's record of the lost head, verifies the restored chain without fault, and the restored region could then refund a
+hold that was credited. The model missed it: its confirmation reads the destination's committed record, which the code did not.
+`deposed_leader_of_the_destination_confirms_no_head` reproduces it.
+
+The code now has the model's rule. Each gateway reports the block tree of the peer's head that its committed view has recorded, and a confirmation
+needs the report of one of the receiving gateway's own heads. A stale view can report only a record that did commit, and every later record extends it.
+
+| Option | Why not |
+|---|---|
+| A certified head of the peer that records our head | A head does not list the heads that its region recorded, so this changes every head |
+| A checkpoint with our new head | Its quorum need not include the peer |
+| A linearizable read from the peer | It is a new call with retries, for a fact that cannot become false |
+
+The cost is one message of about 40 bytes for each recorded head, and up to a second more until a confirmation.
+
 ## Limits
 
 - Holds from the 3 s before a link becomes autonomous are in the tree, although none arrived.

@@ -161,7 +161,7 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn handle_head(&mut self, cut: Cut) {
         if let Some(own_head) = &cut.0[self.region.index()] {
             self.heads.handle_own_head(own_head);
-            self.acceptance.handle_own_head(own_head.head.height());
+            self.acceptance.handle_own_head(own_head.head.blocks);
         }
         self.cut = cut;
     }
@@ -242,7 +242,8 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::ClosureQuery(query)) => self.closure.handle_query(from, query),
             Ok(Message::ClosureAnswer(response)) => self.closure.handle_response(from, response),
             _ if self.heads.alarms.is_stopped(from) => {}
-            Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
+            Ok(Message::Status(_) | Message::Range(_) | Message::RecordedHead(_))
+                if peer.has_retired_session() => {}
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
                 if !self.members.is_synchronized(from, &self.heads) => {}
             Ok(Message::Status(status)) => {
@@ -264,6 +265,7 @@ impl<S: GatewayStore> Gateway<S> {
                     self.rollback.handle_own_height(certified.head.height(), &self.view);
                 }
             }
+            Ok(Message::RecordedHead(blocks)) => self.acceptance.handle_record(from, blocks),
             Ok(Message::Consistency(proof)) => self.heads.handle_proof(from, &proof),
             Ok(Message::Range(range)) => peer.handle_range(range),
             Ok(Message::Direct(_) | Message::Relayed(_))
@@ -357,7 +359,12 @@ impl<S: GatewayStore> Gateway<S> {
             if is_verified {
                 peer.poll_ranges(now, max_holds_per_second, view, store, outputs)?;
             }
-            if self.acceptance.is_accepted_by(id) {
+            if peer.has_session()
+                && let Some(blocks) = heads.poll_committed_record(view, id)
+            {
+                outputs.send(id, PriorityClass::Control, &Message::RecordedHead(blocks));
+            }
+            if self.acceptance.is_accepted_by(id) && self.acceptance.is_recorded_by(id) {
                 peer.poll_confirmation(view, outputs);
             }
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, PrefixProof, PriorityClass,
-    ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
+    ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree, TreeHead,
 };
 
 use crate::closure::{ClosureAnswer, ClosureQuery};
@@ -56,6 +56,8 @@ pub(crate) enum Message {
     ClosureQuery(ClosureQuery),
     /// The answer to it.
     ClosureAnswer(Box<ClosureAnswer>),
+    /// The block tree of the recipient's head that the sender's committed state has recorded.
+    RecordedHead(TreeHead),
 }
 
 impl Format for Message {
@@ -79,6 +81,7 @@ impl Format for Message {
             Self::RollbackAdmission(_) => ProtocolVersion::V2,
             Self::ClosureQuery(_) => ProtocolVersion::V3,
             Self::ClosureAnswer(response) => response.get_version(),
+            Self::RecordedHead(_) => ProtocolVersion::V4,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zledger_types::view::RegionView;
 use zledger_types::{
     Adoption, CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, ProtocolVersion,
-    RegionId, Stream, is_approval_majority,
+    RegionId, Stream, TreeHead, is_approval_majority,
 };
 
 use super::alarms::Alarms;
@@ -54,6 +54,8 @@ struct Origin {
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
+    /// The last result of [`HeadReceiver::poll_committed_record`] in this session.
+    reported_record: Option<TreeHead>,
     /// The highest epoch of the region whose adoption was proposed, or 0.
     adopted_epoch: u32,
     overstated: Option<Overstatement>,
@@ -116,6 +118,7 @@ impl HeadReceiver {
         let origin = &mut self.origins[region.index()];
         origin.session = if is_retired { SessionState::Retired } else { SessionState::Opened };
         origin.next_known_head_ms = 0;
+        origin.reported_record = None;
         self.alarms.schedule_broadcast();
     }
 
@@ -153,6 +156,19 @@ impl HeadReceiver {
         }
         origin.next_known_head_ms = now.monotonic_ms() + KNOWN_HEAD_INTERVAL_MS;
         origin.chain.get_highest().cloned()
+    }
+
+    /// Returns the block tree of the head of `region` that `view` has recorded, once for each head and
+    /// verified session.
+    pub fn poll_committed_record(
+        &mut self,
+        view: &RegionView,
+        region: RegionId,
+    ) -> Option<TreeHead> {
+        let blocks = view.peers[region.index()].recorded_head.as_ref()?.head.blocks;
+        let is_due = self.is_session_verified(region)
+            && self.origins[region.index()].reported_record.replace(blocks) != Some(blocks);
+        is_due.then_some(blocks)
     }
 
     /// Returns a head whose totals contradict those of `region`, which alone can tell who is wrong.
@@ -543,6 +559,7 @@ impl Origin {
             next_record_ms: 0,
             session: SessionState::Opened,
             next_known_head_ms: 0,
+            reported_record: None,
             adopted_epoch: 0,
             overstated: None,
             disputed: None,

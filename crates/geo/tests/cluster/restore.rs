@@ -1,9 +1,9 @@
 //! A region that is restored to the highest head that its peers know. That raises no alarm, and yet
 //! it has forgotten the global votes and entries in its later blocks.
 
-use zledger_types::{Amount, Checkpoint, RegionId, Request};
+use zledger_types::{Amount, Checkpoint, Command, Control, LinkMode, RegionId, Request};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Region};
 
 const RESTORED: usize = 0;
 
@@ -244,4 +244,70 @@ fn closure_completes_over_the_session_of_a_removed_replica() {
     for (from, to) in corridors {
         assert!(cluster.regions[to].view.is_refusal_refunded(RegionId(from as u8), 9));
     }
+}
+
+/// Returns two regions whose link is cut, with one unsent hold in `RESTORED`.
+fn start_with_unsent_hold() -> Cluster {
+    let mut cluster = Cluster::new(2, 200, 1);
+    cluster.run_for(3000);
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_until(10_000, |it| {
+        it.regions[RESTORED].view.peers[1].link.mode == LinkMode::Autonomous
+    });
+    cluster.submit_transfer(RESTORED, 1);
+    cluster.run_for(1000);
+    cluster
+}
+
+/// Restores `RESTORED` with the fence that stops its cancellations.
+fn restore_with_fence(cluster: &mut Cluster, height: u64) {
+    cluster.restore_region(RESTORED, height);
+    let fence = Command::Control(Control::SetHeadConfirmed(RegionId(1), false));
+    cluster.regions[RESTORED].pending.commands.push(fence);
+    cluster.run_for(1000);
+    assert!(needs_confirmation(cluster));
+}
+
+fn needs_confirmation(cluster: &Cluster) -> bool {
+    cluster.regions[RESTORED].view.channels[1].cancellations.needs_confirmation
+}
+
+#[test]
+fn deposed_leader_of_the_destination_confirms_no_head() {
+    let mut cluster = start_with_unsent_hold();
+    let backup_height = cluster.regions[RESTORED].view.height;
+    // It keeps the view from before the credit, and commits nothing.
+    let (config, log) = (cluster.regions[1].config.clone(), cluster.regions[1].log.clone());
+    let mut deposed = Region::new(config.genesis, config.signer, 2, cluster.get_now());
+    deposed.log = log;
+    deposed.restore_backup(cluster.regions[1].view.height, cluster.get_now());
+    deposed.commit_interval_ms = u64::MAX;
+    cluster.network.heal_links();
+    cluster.drain_and_check(60_000);
+    assert_eq!(cluster.regions[1].view.peers[RESTORED].decided_count, 1);
+
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_for(4000);
+    restore_with_fence(&mut cluster, backup_height);
+    let current = std::mem::replace(&mut cluster.regions[1], deposed);
+    cluster.network.heal_links();
+    cluster.run_until(10_000, |it| it.regions[RESTORED].gateway.is_head_accepted_by_peers());
+    cluster.run_for(5000);
+    assert!(needs_confirmation(&cluster), "the credited hold can be cancelled");
+
+    cluster.regions[1] = current;
+    cluster.change_leader(1);
+    cluster.run_until(30_000, |it| it.regions[1].view.peers[RESTORED].alarm.is_some());
+    assert!(needs_confirmation(&cluster));
+}
+
+#[test]
+fn head_is_confirmed_once_the_destination_has_committed_its_record() {
+    let mut cluster = start_with_unsent_hold();
+    let height = cluster.regions[RESTORED].view.height;
+    restore_with_fence(&mut cluster, height);
+    cluster.network.heal_links();
+    cluster.run_until(10_000, |it| !needs_confirmation(it));
+    let recorded_head = cluster.regions[1].view.peers[RESTORED].recorded_head.as_ref();
+    assert!(recorded_head.unwrap().head.height() > height);
 }
