@@ -56,6 +56,9 @@ One seed of 500000..510000 (507414) ran until it had 9 GB. Its profile was head 
 
 Delaying each message beyond a quota by a random slack did not help (stopped after 190 s): every late message was a wake-up of its own. Delivering them together at the period's end did; the seed takes 11 s in a debug build. Each seed now has limits on events and on the message rate.
 
+Seed 11001539 at ae2b8578 exceeded the event limit in the same way inside one region, late in a 24-hour outage, with 5% of its messages
+reordered by up to 1 s. The regional network now has a quota too, of 20,000 messages a period.
+
 The search did find one unpaced exchange in the product. Each status with another epoch or incarnation made the sender repeat a head, or a window of parcels. Restarts are now limited to a burst of 8 and 4 per second.
 
 The two exemptions above are gone: a write over a dead link is excused only if the model's outbox is full, and remote reads are required with any minority down.
@@ -135,3 +138,6 @@ is removed, and a script covers the case.
 |---|---|
 | `RegionRollback` drops the messages in flight (seed 9200067) | Right. No TCP connection outlives a reboot of both ends, and the loss of a region already did so |
 | `add_signing_point` applies the send limit from version 2, not 4 (seed 770057) | As strict. It is the rule of `seal` in 0.3.0. The model still predicts each cancellation's event exactly, so a hold that is wrongly cancellable or wrongly not fails either way |
+
+In seed 11101384 at 1410009b, the leader found a bit from the safety phase while all syncs were slow, and restarted. The stable-leader
+check is now repeated in that case.
