@@ -100,3 +100,44 @@ and was not available here. So the fields are named for what they count, and the
 
 `cluster_without_a_supervisor_is_cut_and_healed_from_outside` once found no `backlog_at_heal`. Its 1,000 transfers were acknowledged
 within one poll interval of 20 ms, and the heal recorded the last poll, which had none. The heal now fetches the status first, as the drain does.
+
+## Counters for a drain
+
+These figures are of dev builds at a load average of 110 to 300, on `drain-cost.toml` unless stated. They come from `/proc` of
+the local replicas, by thread, and not from `/metrics`, so that any release can be measured.
+
+- **Subtracting the outage's rates is biased.** The scrub reads the evicted files back during the outage and stops in a drain, so a
+  follower's 35 B read per transfer became 5 B, and in two other runs 23 and 26. So the scenario has no live load, and the report also has the gross figure.
+  A small backlog makes it worse: with 60,000 holds each way, the deferred reads were -200 B.
+- **Wrong guess:** that CPU time hardly depends on the host. Two simultaneous runs agreed within 10%. A later one, with 25% more accounts, had the same
+  executor time within 15%, and three times as much on `node` and twice on `log`, probably because its rounds were smaller.
+- **A hold's own time needs real time.** The leader stamps a block, so a `backlog` has at most 1,000 times a second, whatever its batch
+  size. With an outage in real time and uniform 14-digit accounts, a transfer took 65 B on the WAN instead of 33. Fixed costs weigh more in that smaller drain.
+- The wait for a backlog's background work now pauses the live transfers, because an idle replica has 16 times the budget. It ends
+  with the earlier wait under load, and the eviction is unchanged. It costs at least 4 s, which is more than 500,000 holds needed before. Its gain at full size is not measured.
+
+## Requests for old transfers during a drain
+
+Proofs shared the threads of the measured transfers, and were verified there. They now have threads of their own, with the status reads and
+resends, and are verified after the run.
+
+| 10,000 requests a second per region | Load average | p99 of the send delay |
+|---|---|---|
+| 2 x 3, no limit on requests in flight | 225 | 19 to 21 s |
+| 2 x 1, one region asked, at most 2,500 in flight per thread | 225 | 6 ms, with a fifth of a core per thread |
+| 2 x 3 and the reference load, with that limit | 160 to 300 | 4 to 22 s |
+
+The client retries a refusal, so an overloaded replica multiplied the generator's work; hence the limit. In the last row the baseline's p99
+was already 0.1 to 4 s, so a lack of CPU time is the likely cause, but only a quiet machine can show that. `max_send_delay_p99_ms` fails such a run.
+In the second row, the replica answered about 1,600 a second, and refused the rest with "too many reads of the history are waiting".
+After drains of 500,000 holds each way on 2 x 3, a bank needed 23 to 69 s to read its feed to the end, and on 2 x 1 with 300,000 one way, 0.8 s.
+
+These runs also found [a race in the header tree](age.md#bytes). The report showed only failed reads, because a replica restarts within its
+process. A report of corruption without a cause now fails the run.
+
+## Alternating windows: not built
+
+A verdict from pairs of windows of 200 to 500 ms needs an off state without any of the drain's work. `drain pause` stops only the credits:
+releases, data on the WAN and deferred work go on, and would slow the off windows and so flatter the result. It needs one control that
+stops all four in every region within about 20 ms, and resumes at the previous rate without a ramp. It also needs about 16 s on each side, which is
+three drains of 6 s; `repeat` gives those.
