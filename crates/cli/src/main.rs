@@ -23,7 +23,6 @@ mod dev;
 mod escape;
 mod init;
 mod server;
-mod unfinished;
 
 use std::process::ExitCode;
 

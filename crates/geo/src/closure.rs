@@ -352,10 +352,13 @@ fn is_selected(view: &RegionView, source: RegionId, restore_height: u64) -> bool
         return view.administration.has_resumed_local_writes;
     }
     let head = view.get_checkpointed_head();
+    let is_final = |head: &Head| {
+        head.find_final_count(source).is_some() && has_current_epochs(view, head, source)
+    };
     let has_majority =
         2 * view.peers.iter().filter(|it| it.alarm.is_none()).count() > view.peers.len();
     head.map_or(0, |head| head.height()) >= restore_height
-        && (!has_majority || head.is_some_and(|head| head.find_final_count(source).is_some()))
+        && (!has_majority || head.is_some_and(is_final))
 }
 
 /// Returns whether an alarm has stopped the channels with `peer`, and none is an `invalid_head`.
@@ -383,5 +386,6 @@ fn have_others_stopped(view: &RegionView, cut: &Cut, peer: RegionId) -> bool {
         other == view.membership.region
             || has_alarm(view, other)
             || cut.get_channel(other, peer).is_some_and(|side| side.is_stopped)
+                && cut.get_head(other).is_some_and(|head| has_current_epochs(view, head, peer))
     })
 }

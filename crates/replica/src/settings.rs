@@ -63,10 +63,6 @@ pub struct Settings {
     pub log: LogOptions,
     /// The sizes of the id index's memtables and caches.
     pub index: IndexOptions,
-    /// Whether an operator can approve the readmission of a region that lost every disk. It is off
-    /// because a readmission can credit a hold that the closure of a stopped channel has refunded.
-    /// Turn it on once the rebuild accounts for closures. See `journal/readmission.md`.
-    pub is_readmission_enabled: bool,
     /// Where old blocks go.
     pub archive: ArchiveSettings,
 }
@@ -94,7 +90,6 @@ impl Default for Settings {
             min_available_bytes: 1 << 30,
             log: LogOptions::default(),
             index: IndexOptions::default(),
-            is_readmission_enabled: false,
             archive: ArchiveSettings::default(),
         }
     }

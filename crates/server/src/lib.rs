@@ -42,6 +42,3 @@ pub use peers::read_frame;
 pub use process::{Exit, run_replica};
 pub use watermark::get_watermark_path;
 pub use zledger_replica::{DiskOrigin, RestoreScope};
-
-/// Whether this build has the feature `unfinished`.
-pub const HAS_UNFINISHED_FEATURES: bool = cfg!(feature = "unfinished");

@@ -329,7 +329,6 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
         // The tests of everything else must run without them, as users do.
         are_state_roots_enabled: cfg!(feature = "unfinished")
             && (config.archive.is_some() || std::env::var_os("ZLEDGER_STATE_ROOTS").is_some()),
-        is_readmission_enabled: cfg!(feature = "unfinished"),
         ..defaults
     }
 }

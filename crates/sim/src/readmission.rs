@@ -49,6 +49,8 @@ pub(crate) struct PlannedLoss {
     deadline_us: u64,
     /// Whether the region's outgoing links are yet to be cut, which postpones the loss.
     needs_one_way_cut: bool,
+    /// The only region to which they are cut, before a rollback.
+    cut_peer: Option<RegionId>,
 }
 
 pub(crate) struct LostRegion {
@@ -129,7 +131,14 @@ impl World {
         }
         let backup_probability = self.random.choose_item(&[0.0, 0.01, 0.05]);
         let needs_one_way_cut = self.random.draw_bool(0.4) || self.has_rollbacks();
-        PlannedLoss { region, backup: None, backup_probability, deadline_us, needs_one_way_cut }
+        PlannedLoss {
+            region,
+            backup: None,
+            backup_probability,
+            deadline_us,
+            needs_one_way_cut,
+            cut_peer: None,
+        }
     }
 
     fn try_lose_region(&mut self, mut loss: Box<PlannedLoss>) -> Readmission {
@@ -143,7 +152,9 @@ impl World {
             self.send_issued_money(region);
         }
         let is_draining = self.is_draining(region);
-        if self.now_us < loss.deadline_us && !(is_draining && self.random.draw_bool(0.05)) {
+        if self.now_us < loss.deadline_us
+            && !(is_draining && loss.cut_peer.is_none() && self.random.draw_bool(0.05))
+        {
             return Readmission::Running(loss);
         }
         let can_roll_back = loss.backup.as_ref().is_some_and(|it| self.checker.can_roll_back(it));
@@ -151,9 +162,13 @@ impl World {
             return Readmission::Running(loss);
         }
         if std::mem::take(&mut loss.needs_one_way_cut) {
-            // One peer alone then learns of credits only through the others, and must skip them.
+            // One peer then learns of credits only through the others, and must skip those holds.
             let (peers, duration_us) = match self.has_rollbacks() {
-                true => (vec![self.draw_other_region(region)], 3 * ONE_WAY_CUT_US),
+                true => {
+                    let peer = *loss.cut_peer.insert(self.draw_other_region(region));
+                    self.send_small_transfers(peer, region);
+                    (vec![peer], 3 * ONE_WAY_CUT_US)
+                }
                 false => (self.genesis.region_ids().collect(), ONE_WAY_CUT_US),
             };
             loss.deadline_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
@@ -165,6 +180,9 @@ impl World {
         tracing::info!(%region, is_draining, "a region loses every disk");
         self.coverage.count_if(is_draining, Counter::RegionLostInDrain);
         self.erase_disks(region);
+        if let Some(peer) = loss.cut_peer {
+            self.send_small_transfers(peer, region);
+        }
         let backup = loss.backup.expect("the backup is usable");
         match self.has_rollbacks() {
             true => Readmission::RolledBack(Box::new(self.restore_with_rollback(backup))),

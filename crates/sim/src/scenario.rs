@@ -138,12 +138,7 @@ impl Scenario {
             omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
-            settings: Settings {
-                archive,
-                are_state_roots_enabled,
-                is_readmission_enabled: loses_regions,
-                ..generate_settings(random)
-            },
+            settings: Settings { archive, are_state_roots_enabled, ..generate_settings(random) },
             archives,
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),

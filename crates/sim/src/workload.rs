@@ -210,6 +210,19 @@ impl World {
         self.start_job(Job { region: source, replica: None, operation, is_required: false });
     }
 
+    /// Sends some transfers of 1 from `source` to `destination`.
+    pub fn send_small_transfers(&mut self, source: RegionId, destination: RegionId) {
+        let mut requests = Vec::new();
+        for _ in 0..4 {
+            let (credit_account, amount) = (self.draw_account(destination), create_amount(1));
+            let transfer = Transfer { credit_account, amount, ..self.draw_transfer(source) };
+            self.workload.transfers.push(transfer.clone());
+            requests.push(Request::Transfer(transfer));
+        }
+        let operation = Operation::Submit(requests, ReceiptMode::Shared);
+        self.start_job(Job { region: source, replica: None, operation, is_required: false });
+    }
+
     /// Returns an operation on an earlier transfer, with a preference for recent ones.
     fn draw_repeated_operation(&mut self) -> Option<(RegionId, Operation)> {
         let count = self.workload.transfers.len();

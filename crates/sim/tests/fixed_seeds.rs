@@ -8,6 +8,8 @@ use zledger_sim::{Counter, Counts, InjectedBug, Options, Property, run_seeds, ru
 const FIXED_SEEDS: Range<u64> = 0..300;
 /// The fixed seeds have about 25 readmissions, too few to reach each of their paths reliably.
 const LOSS_SEEDS: Range<u64> = 300..380;
+/// Half of these roll the lost region back first, and few reach each way in which its holds end.
+const CLOSURE_SEEDS: Range<u64> = 380..500;
 const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
 
 fn get_thread_count() -> usize {
@@ -19,7 +21,13 @@ fn fixed_seeds_pass_and_reach_every_counter() {
     let mut counts = Counts::default();
     let with_losses =
         Options { size: Some((4, 1)), loses_regions: Some(true), ..Options::default() };
-    for (seeds, options) in [(FIXED_SEEDS, Options::default()), (LOSS_SEEDS, with_losses)] {
+    let with_closures =
+        Options { size: Some((3, 1)), changes_members: Some(false), ..with_losses.clone() };
+    for (seeds, options) in [
+        (FIXED_SEEDS, Options::default()),
+        (LOSS_SEEDS, with_losses),
+        (CLOSURE_SEEDS, with_closures),
+    ] {
         let failure = run_seeds(seeds, &options, get_thread_count(), |report| {
             counts += &report.counts;
             match report.violation {

@@ -125,7 +125,7 @@ impl Cut {
             return Err(CutError::Concealed { region: concealed.head.region });
         }
         self.reconcile_without(&[])
-            .or_else(|_| self.reconcile_without(&self.list_stopped_regions()))
+            .or_else(|_| self.reconcile_without(&self.list_excludable_regions()))
     }
 
     /// Like [`Self::reconcile`], but checks only the counters of the channels, and no sum.
@@ -140,19 +140,23 @@ impl Cut {
             .map(drop)
     }
 
-    /// Returns the regions about which a majority of all regions has recorded an alarm, or an epoch
-    /// above that of the region's head.
+    /// Returns the regions about which a majority of all regions has recorded an alarm.
     pub fn list_stopped_regions(&self) -> Vec<RegionId> {
-        let is_stopped = |region: &RegionId| {
-            let epoch = self.get_head(*region).map_or(0, Head::get_epoch);
-            let has_stopped = |head: &&Head| {
-                head.channels.get(region.index()).is_some_and(|side| side.is_stopped)
-                    || head.find_epoch_start(*region).is_some_and(|start| start.epoch > epoch)
-            };
-            let heads = self.iter().map(|certified| &certified.head);
-            2 * heads.filter(has_stopped).count() > self.0.len()
-        };
-        self.list_regions().filter(is_stopped).collect()
+        self.select_by_majority(has_stopped)
+    }
+
+    /// Like [`Self::list_stopped_regions`]. An epoch above that of the region's head counts too.
+    fn list_excludable_regions(&self) -> Vec<RegionId> {
+        self.select_by_majority(|head, region| {
+            let epoch = self.get_head(region).map_or(0, Head::get_epoch);
+            has_stopped(head, region)
+                || head.find_epoch_start(region).is_some_and(|start| start.epoch > epoch)
+        })
+    }
+
+    fn select_by_majority(&self, is_selected: impl Fn(&Head, RegionId) -> bool) -> Vec<RegionId> {
+        let count_heads = |region| self.iter().filter(|it| is_selected(&it.head, region)).count();
+        self.list_regions().filter(|&region| 2 * count_heads(region) > self.0.len()).collect()
     }
 
     fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
@@ -232,6 +236,10 @@ impl Cut {
         }
         Some(())
     }
+}
+
+fn has_stopped(head: &Head, region: RegionId) -> bool {
+    head.channels.get(region.index()).is_some_and(|side| side.is_stopped)
 }
 
 fn check_held(head: &Head) -> Result<(), CutError> {

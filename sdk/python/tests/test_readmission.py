@@ -18,8 +18,6 @@ from local_cluster import (
 
 from zledger import RefusedError, ReturnRequest, Status, TransferRequest
 
-pytestmark = pytest.mark.unfinished
-
 
 @pytest.fixture
 def own_cluster(tmp_path: Path) -> Iterator[LocalCluster]:

@@ -115,7 +115,7 @@ def _find_loss(history: History, exchange: Exchange) -> Loss | None:
 
 
 def check_readmitted_replies(history: History, _: Model, findings: Findings) -> None:
-    """A reported outcome changes only by an exception in docs/contributors/unfinished.md."""
+    """A reported outcome changes only by an exception in docs/guarantees.md."""
     transfers, outcomes = _index_transfers(history), list(_list_outcomes(history))
     backed_up = {
         (loss.restart_time, result["id"])

@@ -22,7 +22,6 @@ use zledger_server::RestoreScope;
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
 use crate::audit::load_genesis;
-use crate::unfinished::require_unfinished_features;
 
 /// The arguments of `zledger backup`.
 #[derive(Args)]
@@ -47,7 +46,6 @@ enum Command {
         from_disk: Option<PathBuf>,
         /// Copy no block above this height, to leave out what follows a rollback or a fork
         #[arg(long, value_name = "HEIGHT", requires = "from_disk", conflicts_with = "region")]
-        #[arg(hide = true)]
         last_height: Option<u64>,
         /// The limit on reads from the running region
         #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -104,7 +102,6 @@ enum Command {
         accept_rollback: bool,
     },
     /// Write the request to continue a stopped region from a backup that lacks its last blocks
-    #[command(hide = true)]
     RequestReadmission {
         /// The backup's directory, which receives the request
         directory: PathBuf,
@@ -113,7 +110,6 @@ enum Command {
         attestation: String,
     },
     /// Rebuild what the other regions have seen beyond a backup, once they have approved its request
-    #[command(hide = true)]
     Readmit(readmission::Arguments),
     /// Write a stopped replica's data directory from a backup
     Restore {
@@ -144,9 +140,6 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
     };
     let (document, text) = match command {
         Command::Create { directory, from_disk: Some(config), last_height, .. } => {
-            if last_height.is_some() {
-                require_unfinished_features("--last-height")?;
-            }
             let config = ServerConfig::load(&config)?;
             let mut archive =
                 Archive::open_for_append(&directory, &config.load_trust_root()?, &config.region)?;

@@ -1,15 +1,10 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
 mod accepted_rollback;
-#[cfg(feature = "unfinished")]
 mod alarms;
-#[cfg(feature = "unfinished")]
 mod approval;
-#[cfg(feature = "unfinished")]
 mod closure;
-#[cfg(feature = "unfinished")]
 mod drill;
-#[cfg(feature = "unfinished")]
 mod evidence;
 mod follow;
 mod members;

@@ -6,19 +6,8 @@ use zledger_testbed::ReplicaName;
 use crate::support::TestCluster;
 
 #[tokio::test]
-async fn readmission_and_the_archive_are_refused() {
+async fn archive_is_refused() {
     let cluster = TestCluster::start(&["sg"], 1).await;
-    for command in [
-        "admin readmissions",
-        "admin approve-readmission request.json",
-        "backup request-readmission backup --attestation destroyed",
-        "backup readmit backup --stopped-replica 0",
-        "backup create backup --from-disk replicas/sg-0/server.toml --last-height 1",
-    ] {
-        let output = cluster.run_failing(command).await;
-        assert!(output.contains("is not available in this release"), "{command}: {output}");
-    }
-
     let replica = ReplicaName::new("sg", 0);
     cluster.controller.kill(&replica).await.unwrap();
     let directory = Some(cluster.get_directory().to_owned());

@@ -10,7 +10,7 @@ pub(crate) const TAMPER_ALARM: Condition = Condition {
     name: "ZledgerTamperAlarm",
     urgency: Urgency::Critical,
     threshold: 0.0,
-    // An alarm about a region is permanent, so each alarm and each quarantine is its own alert.
+    // An alarm about a region can last for days, so each alarm and quarantine is its own alert.
     expression: "max by (region, subject, kind) (zledger_alarm{kind=~\"fork|rollback|invalid_head\"}) > 0 \
         or max by (region, replica, subject, kind) (zledger_alarm{kind!~\"fork|rollback|invalid_head\"}) > 0",
     delay: "0s",

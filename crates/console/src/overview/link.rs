@@ -110,7 +110,7 @@ fn get_path_state(views: &Views, source: &str, destination: &str) -> Option<Path
 
 fn find_blocked_reason(views: &Views, source: &str, destination: &str) -> Option<String> {
     let ends = [source, destination];
-    // An alarm is permanent, so a stale status counts.
+    // An alarm lasts until a readmission, so a stale status counts.
     let mut alarms =
         ends.iter().filter_map(|end| views.get(end)?.newest).flat_map(|status| &status.alarms);
     if let Some(alarm) =

@@ -1,6 +1,7 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
 mod foreign_files;
+mod late_endings;
 mod search;
 
 use std::sync::Arc;
@@ -37,6 +38,8 @@ struct Model {
     /// The Unix time of the first block of each epoch after the first.
     epoch_starts_ms: Vec<u64>,
     link_mode: LinkMode,
+    /// The view after the next block, if a test has changed it.
+    next_view: Option<Arc<view::RegionView>>,
 }
 
 fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
@@ -81,6 +84,7 @@ impl Model {
             event_count: 0,
             epoch_starts_ms: Vec::new(),
             link_mode: LinkMode::Connected,
+            next_view: None,
         }
     }
 
@@ -226,6 +230,11 @@ impl Model {
                 CommandResult::Ignored,
             );
         }
+        self.finish_block();
+    }
+
+    fn finish_block(&mut self) {
+        let height = self.history.get_height() + 1;
         let next_block = Block { time_ms: self.block.time_ms, ..Block::default() };
         let block = std::mem::replace(&mut self.block, next_block);
         let (results, previous) = (std::mem::take(&mut self.results), Hash([0; 32]));
@@ -240,7 +249,7 @@ impl Model {
         };
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
-        let mut view = self.history.get_view();
+        let mut view = self.next_view.take().unwrap_or_else(|| self.history.get_view());
         Arc::make_mut(&mut view).peers[1].link.mode = self.link_mode;
         let epoch = LedgerTime::unpack(time_ms).epoch;
         if epoch > view.administration.time_epoch {

@@ -32,11 +32,6 @@ impl<P: Ports> Service<P> {
         else {
             return Ok(());
         };
-        if !self.context.settings.is_readmission_enabled {
-            return Err(ServiceError::Unsupported(
-                "this release cannot readmit a region; use `zledger backup restore`".to_owned(),
-            ));
-        }
         let is_new =
             request.epoch > self.get_administration().readmissions.get_epoch(request.region);
         // A stopped region gives no usable evidence, so no rebuild could follow the approval.

@@ -236,7 +236,7 @@ impl KeyStore for ReplacedKey {
 }
 
 #[test]
-fn approval_of_a_readmission_is_refused_by_default() {
+fn approval_of_a_readmission_is_accepted_by_default() {
     let mut region = Region::create(1, 0);
     // The link to the other region becomes autonomous.
     region.run_for(60_000);
@@ -244,11 +244,5 @@ fn approval_of_a_readmission_is_refused_by_default() {
     let request =
         ReadmissionRequest { region: RegionId(1), epoch: 1, base, attestation: "stopped".into() };
     let command = build_command(9, AdminAction::ApproveReadmission(request));
-    let result = region.submit(0, command.clone());
-    assert!(matches!(result, Err(ServiceError::Unsupported(_))), "{result:?}");
-
-    region.settings.is_readmission_enabled = true;
-    region.start(0);
-    region.wait_for_leader();
     assert_eq!(region.submit(0, command).unwrap()[0].0, Status::Settled);
 }

@@ -41,6 +41,8 @@ pub(super) struct Chain {
     pub closed_regions: BTreeSet<RegionId>,
     /// The regions about which it has an alarm.
     pub stopped_regions: BTreeSet<RegionId>,
+    /// The regions of which it has recorded a final head.
+    pub final_regions: BTreeSet<RegionId>,
     /// The height of each region's recorded head.
     pub recorded_heights: [u64; zledger_types::MAX_REGION_COUNT],
 }

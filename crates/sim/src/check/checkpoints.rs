@@ -56,6 +56,10 @@ impl Checker {
                 *height = head.head.height().max(*height);
                 Ok(())
             }
+            Control::RecordFinalHead(certified) => {
+                chain.final_regions.insert(certified.head.region);
+                Ok(())
+            }
             Control::Rebuild(step) => self.apply_rebuild_step(region, step),
             Control::StopLocalWrites => self.apply_write_stop(region),
             _ => Ok(()),

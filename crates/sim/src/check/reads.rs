@@ -120,6 +120,10 @@ impl Checker {
             _ if region == source => (Some(record.position), vec![self.get_status(record, height)]),
             Some(hold) if region == transfer.credit_account.region() => match hold.refusal {
                 None => (hold.decision, vec![Status::Settled]),
+                // The source's rolled-back chain has stated its refunds, and the rebuild repeats them.
+                Some(reason) if self.chains[region.index()].final_regions.contains(&source) => {
+                    (hold.decision, vec![Status::Held, Status::Refunded(reason)])
+                }
                 Some(_) => (hold.decision, vec![Status::Held, self.get_status(record, u64::MAX)]),
             },
             _ => (None, Vec::new()),

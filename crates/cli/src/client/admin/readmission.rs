@@ -22,16 +22,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Command {
     /// Approve a lost region's request in the other regions. Each then accepts nothing more from
     /// that region's old chain, for good. Once a majority of them has approved, the rest adopt it
-    #[command(hide = true)]
     ApproveReadmission {
         /// The file that `backup request-readmission` wrote
         file: PathBuf,
     },
     /// Show the recorded readmissions, the verdicts on holds, and the shortfalls
-    #[command(hide = true)]
     Readmissions,
     /// Record that shortfalls of the one --region are repaid or written off. It moves no money
-    #[command(hide = true)]
     ClearShortfalls {
         /// The transfers, as `readmissions` lists them
         #[arg(required = true, value_name = "BANK/ID", value_parser = parse_key)]
@@ -42,7 +39,6 @@ pub enum Command {
     },
     /// End the open holds of the one --region on a channel that an alarm has stopped, where no
     /// evidence decides them. This cannot be undone, so prefer a readmission
-    #[command(hide = true)]
     DecideHolds {
         /// The region that the holds are for
         destination: String,
@@ -67,7 +63,6 @@ pub enum Ending {
 }
 
 pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
-    crate::unfinished::require_unfinished_features("readmission")?;
     match command {
         Command::ApproveReadmission { file } => approve_request(administrator, &file).await,
         Command::Readmissions => print_readmissions(&administrator).await,

@@ -9,7 +9,6 @@ use zledger_backup::{Progress, ReadmissionOptions, prepare_readmission, request_
 use zledger_types::{HoldVerdict, LostWrite};
 
 use super::{OperatorBackup, Options, Report, format_clearance, run_to_completion, warn_of_loss};
-use crate::unfinished::require_unfinished_features;
 
 /// The arguments of `zledger backup readmit`.
 #[derive(Args)]
@@ -47,7 +46,6 @@ pub fn write_request(
     attestation: String,
     progress: Progress<'_>,
 ) -> Result<Report> {
-    require_unfinished_features("readmission")?;
     let OperatorBackup { session, genesis, archive, replicas, .. } =
         OperatorBackup::open(options, directory)?;
     let (request, path) = run_to_completion(request_readmission(
@@ -74,7 +72,6 @@ pub fn write_rebuild(
     arguments: Arguments,
     progress: Progress<'_>,
 ) -> Result<Report> {
-    require_unfinished_features("readmission")?;
     let OperatorBackup { session, genesis, archive, replicas, operator } =
         OperatorBackup::open(options, &arguments.directory)?;
     let verdict = arguments.indeterminate.map(|verdict| match verdict {

@@ -9,11 +9,15 @@ use super::accepted_rollback::{
     RESUME, assert_replay_finds_only_the_alarm, verify_proof, wait_for_checkpoint_of,
     wait_for_own_alarm,
 };
-use super::drill::{WATCH, audit_ledger, lose_disks, readmit_region, reconcile};
+use super::drill::{
+    APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
+    restore_region,
+};
 use super::{assert_refusal, back_up, format_check, restore_single_replica};
 use crate::activity::read_statement;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
+const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const STOPPED: (OutcomeStatus, Option<Reason>) = (Refunded, Some(Reason::ChannelStopped));
 
 struct Closure {
@@ -25,8 +29,7 @@ struct Closure {
 }
 
 /// Rolls `sg` back, and waits until the closure has ended all holds that it can.
-async fn close_channels() -> Closure {
-    let cluster = TestCluster::start_without_detours(&["sg", "fra", "va"], 1).await;
+async fn close_channels(cluster: TestCluster) -> Closure {
     for account in ["sg:1:1", "fra:1:1", "va:1:1"] {
         cluster.open_account(account, 100).await;
     }
@@ -83,9 +86,35 @@ async fn check_endings(cluster: &TestCluster, transfers: [(&TransferRequest, &st
 
 #[tokio::test]
 async fn readmission_after_a_closure_ends_every_hold_once() {
-    let Closure { cluster, skipped, refunded } = close_channels().await;
+    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    readmit_after_closure(cluster).await.check_invariants().await;
+}
+
+/// The auditor recomputes the state that the closure and the readmission have left.
+#[cfg(feature = "unfinished")]
+#[tokio::test]
+async fn state_roots_after_a_closure_and_a_readmission_verify() {
+    let cluster = TestCluster::start_with_options(&REGIONS, 1, |options| {
+        options.allows_detours = false;
+        crate::support::enable_state_roots(options);
+    });
+    let cluster = readmit_after_closure(cluster.await).await;
+    cluster.run_json("audit export --output recent --from-state --timeout 90").await;
+    cluster.run_json("audit replay recent --trust-root trust-root.json").await;
+    assert_ne!(audit_ledger(&cluster).await["regions"]["fra"]["root_count"], 0);
+}
+
+async fn readmit_after_closure(cluster: TestCluster) -> TestCluster {
+    let Closure { cluster, skipped, refunded } = close_channels(cluster).await;
     lose_disks(&cluster).await;
-    readmit_region(&cluster, "refund").await;
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+    // The alarm is resolved, and the head of `fra` has endings that no head of `sg` decides.
+    cluster.settle_transfer("fra:1:1", "va:1:1", 3).await;
+    cluster.settle_transfer("va:1:1", "fra:1:1", 3).await;
+    wait_for_checkpoint_of(&cluster, "va", "fra").await;
+    cluster.run_json(&format!("{READMIT} --indeterminate refund --justification case-7")).await;
+    restore_region(&cluster).await;
     // The lost head proves these credits, so the verdict does not apply.
     for request in &skipped {
         assert_eq!(cluster.wait_until_final(request).await, (Settled, None));
@@ -105,12 +134,13 @@ async fn readmission_after_a_closure_ends_every_hold_once() {
     check_endings(&cluster, endings).await;
     assert!(verify_proof(&cluster, &refunded[1]).await.contains("refunded"));
     audit_ledger(&cluster).await;
-    cluster.check_invariants().await;
+    cluster
 }
 
 #[tokio::test]
 async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
-    let Closure { cluster, skipped, refunded } = close_channels().await;
+    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    let Closure { cluster, skipped, refunded } = close_channels(cluster).await;
     let decide = "admin decide-holds sg --verdict refund --justification case-7 --region";
     assert_refusal(&cluster, &format!("{decide} va"), "invalid_command").await;
     let with_exception =
@@ -139,4 +169,40 @@ async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
     }
     check_endings(&cluster, endings).await;
     audit_ledger(&cluster).await;
+}
+
+/// Neither region can be readmitted, and no answer between them decides an undelivered hold.
+#[tokio::test]
+async fn verdict_refunds_a_hold_between_two_rolled_back_regions() {
+    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    for region in REGIONS {
+        cluster.open_account(&format!("{region}:1:1"), 100).await;
+    }
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    let held = build_transfer("sg:1:1", "fra:1:1", 10);
+    cluster.send_transfer(&held).await;
+    back_up(&cluster).await;
+    for region in ["sg", "fra"] {
+        cluster.controller.save_disk(&ReplicaName::new(region, 0)).await.unwrap();
+        cluster.settle_transfer(&format!("{region}:1:1"), "va:1:1", 1).await;
+    }
+    for region in ["sg", "fra"] {
+        cluster.run_text(&format!("dev restore-region --dir . {region}")).await;
+        wait_until("the region has an alarm about itself", async || {
+            let status = cluster.get_client("operator").get_status(region).await;
+            status.is_ok_and(|status| status.alarms.iter().any(|alarm| alarm.region == region))
+        })
+        .await;
+    }
+    cluster.controller.heal(None, false).await.unwrap();
+    assert_eq!(cluster.get_transfer(&held).await.status, Held);
+    cluster
+        .run_text("admin decide-holds fra --region sg --verdict refund --justification case-7")
+        .await;
+    assert_eq!(cluster.wait_until_final(&held).await, STOPPED);
+    assert_eq!(cluster.get_balances("sg:1:1").await, (100, 0));
+
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.run_json(REQUEST).await;
+    assert_refusal(&cluster, APPROVE, "an alarm has stopped fra too").await;
 }
