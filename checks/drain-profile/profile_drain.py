@@ -84,8 +84,9 @@ def main() -> int:
                 drained.set()
         if samples is None or not report_path.exists():
             sys.exit("the benchmark failed, or its scenario has no `heal` step without a label")
-        for line in (*describe_report(report_path), *describe_samples(samples.result())):
-            sys.stdout.write(line + "\n")
+        # The report is printed first, so that a failure of the sampling does not lose it.
+        sys.stdout.writelines(f"{line}\n" for line in describe_report(report_path))
+        sys.stdout.writelines(f"{line}\n" for line in describe_samples(samples.result()))
         return int(bool(json.loads(report_path.read_text())["violations"]))
 
 

@@ -64,8 +64,9 @@ class Replica:
     def sample_disk_waits(self, elapsed_seconds: float) -> None:
         """Charge `elapsed_seconds` to each pipeline thread that is in uninterruptible sleep."""
         for path, (name, _, _) in self.threads.items():
-            if name != "other" and (path / "stat").read_text().rpartition(") ")[2][0] == "D":
-                self.disk_seconds[name] += elapsed_seconds
+            with suppress(OSError):  # A replica that restarts replaces its threads.
+                if name != "other" and (path / "stat").read_text().rpartition(") ")[2][0] == "D":
+                    self.disk_seconds[name] += elapsed_seconds
 
     def read_thread_seconds(self) -> dict[tuple[str, str], float]:
         """Return the seconds by thread name and state."""
