@@ -216,8 +216,9 @@ impl Checker {
             require!(is_valid, Verifiability, "the proof of {key:?} has the invalid {outcome:?}");
             expected.remove(1);
             self.coverage.count_if(outcome.earlier.is_some(), Counter::EarlierCheckpointProof);
-        } else if step_count > 1 && expected[1].0 == at.region {
-            // The source's counters prove its steps.
+        } else if step_count > 1 && expected[1].0 == at.region && expected[0].0 != at.region {
+            // The source's counters prove its steps. A hold of a stopped channel can end without a
+            // decision in the cut, and its second step is then the source's.
             expected = vec![expected[1]];
             self.coverage.count(Counter::DestinationProof);
         }
