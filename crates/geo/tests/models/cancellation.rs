@@ -4,6 +4,9 @@
 //! action stands for both. A message that was sent can arrive at any later step, repeatedly or
 //! never, and a leader can change the link's mode at any step. That covers every time of a cut and
 //! of a heal. The retransmission of channel batches is the subject of the channel's model.
+//!
+//! A release plan is a function of an outcome and of the outbox, which has no masks. So a plan that
+//! any leader could have built can be executed at any later step, repeatedly or never.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -40,6 +43,10 @@ enum Variant {
     UnrecordedHead,
     /// The source does not send a cancelled hold.
     CancelledHoldOmitted,
+    /// Execution refunds a plan's refused hold without consulting the mask.
+    PlanIgnoresMask,
+    /// Execution applies a plan that does not start at the cursor.
+    PlanOffCursor,
 }
 
 /// The branch of the source's chain that a head is on.
@@ -107,6 +114,7 @@ enum Action {
     RecordHead,
     Decide { channel_batch: ChannelBatch, is_creditable: bool },
     Resolve,
+    ResolveByPlan { sequence: usize, is_deposed: bool },
     Backup,
     Fault(Fault),
 }
@@ -172,10 +180,16 @@ impl Cancellation {
             Action::Resolve => {
                 let sequence = source.resolved_count;
                 let is_credited = *state.decisions.get(sequence)?;
-                let hold = source.holds[..source.tree_size].get_mut(sequence)?;
-                let is_skipped = hold.is_masked && self.variant != Variant::NoSkip;
-                hold.refund_count += u8::from(!is_credited && !is_skipped);
-                source.resolved_count += 1;
+                source.resolve_hold(sequence, is_credited, self.variant != Variant::NoSkip)?;
+            }
+            Action::ResolveByPlan { sequence, is_deposed } => {
+                let view = if is_deposed { &state.deposed.as_ref()?.0 } else { &*source };
+                let is_credited = *state.decisions.get(sequence)?;
+                let is_at_cursor = sequence == source.resolved_count;
+                let is_applied = is_at_cursor || self.variant == Variant::PlanOffCursor;
+                (sequence < view.tree_size && is_applied).then_some(())?;
+                let consults_mask = self.variant != Variant::PlanIgnoresMask;
+                source.resolve_hold(sequence, is_credited, consults_mask)?;
             }
             Action::Backup => {
                 (source.branch == Branch::BeforeBackup).then_some(())?;
@@ -273,6 +287,22 @@ impl Cancellation {
     }
 }
 
+impl Source {
+    /// Returns `None` unless the hold is in the tree.
+    fn resolve_hold(
+        &mut self,
+        sequence: usize,
+        is_credited: bool,
+        consults_mask: bool,
+    ) -> Option<()> {
+        let hold = self.holds[..self.tree_size].get_mut(sequence)?;
+        let is_skipped = hold.is_masked && consults_mask;
+        hold.refund_count += u8::from(!is_credited && !is_skipped);
+        self.resolved_count = sequence + 1;
+        Some(())
+    }
+}
+
 impl State {
     fn has_proposed_heal(&self) -> bool {
         self.proposals.contains(&Command::SetAutonomous(false))
@@ -310,6 +340,7 @@ impl Model for Cancellation {
         for sequence in 0..self.hold_count {
             actions.push(Propose(Command::Cancel(sequence)));
             actions.extend([false, true].map(|is_deposed| Send { sequence, is_deposed }));
+            actions.extend([false, true].map(|is_deposed| ResolveByPlan { sequence, is_deposed }));
         }
         for &channel_batch in &state.channel_batches {
             actions
@@ -379,6 +410,8 @@ fn variants_that_pay_twice_are_refuted() {
         NoRestoreFence,
         ConfirmationByProbe,
         UnrecordedHead,
+        PlanIgnoresMask,
+        PlanOffCursor,
     ] {
         assert_counterexample(Cancellation { variant, ..CANCELLATION }, NEVER_BOTH);
     }
