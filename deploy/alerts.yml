@@ -272,6 +272,16 @@ groups:
             Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
           runbook: docs/operators/runbook.md#zledgercommitrecordfailing
 
+      - alert: ZledgerWrongReleasePlan
+        expr: >-
+          zledger_wrong_release_plan == 1
+        for: 0s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} has executed a release plan that differs from its outbox
+          runbook: docs/operators/runbook.md#zledgerwrongreleaseplan
+
       - alert: ZledgerArchiveProblem
         expr: >-
           zledger_archive_problems > 0

@@ -63,8 +63,8 @@ and cursors. Only code that hashes an event changes.
 
 ### What followers trust
 
-They already execute the leader's holds without their proof. They now also take its plan, and its root of the transfers. The
-auditor checks both. A wrong root moves no money wrongly, because each replica executes and hashes the columns itself. It makes
+They already execute the leader's holds without their proof. They now also take its plan, and its root of the transfers. Each
+replica [compares the plan](#detecting-a-wrong-plan) with its outbox afterwards, and the auditor checks the root. A wrong root moves no money wrongly, because each replica executes and hashes the columns itself. It makes
 that batch's receipts unavailable, and must not quarantine a replica, since all have the same block.
 
 ### Payment details
@@ -108,6 +108,47 @@ Each works without the later ones. The gains are calculated from the figures abo
 
 That is a third of the device cost, but still about 750 ns, half of which is the node's and the log's. So these steps should give
 10 s, and 6 s also needs cheaper rounds. The log gets 28 B per transfer, which puts the limit at 3.8 s instead of 3.6.
+
+## Step A: release plans
+
+`drain-cost.toml` with dev builds, old and new at the same time, three times. The threshold leaves the last 50,000 of its 600,000 holds unplanned.
+
+| Per transfer | Before | With plans |
+|---|---|---|
+| A follower reads in the drain, B | 31.4, 31.8, 29.8 | **8.7, 10.8, 4.1** |
+| It writes | 86.1, 84.4, 83.4 | 91.3, 89.1, 88.7 |
+| It reads in the 12 s afterwards | 57.5, 56.6, 60.1 | 83.3, 85.6, 88.4 |
+| Its executor and readers, ns | 1,184, 1,466, 1,454 | 1,036, 1,322, 1,322 |
+| All its threads in those 12 s, ns | 2,399, 2,383, 2,570 | 2,494, 2,505, 2,672 |
+| The leader reads in the drain, B | 32.8, 33.6, 32.9 | 35.7, 35.8, 32.8 |
+| Its gateway, ns | 776, 973, 899 | 816, 991, 998 |
+
+The unplanned tail explains 2.6 B of a follower's reads; the rest varies by region and run, and was not traced. The leader reads about one outbox from the
+device, so its second read is cached. The drain took as long as before, because the pacer limits it. No latency was measured.
+
+In `measure_drain`, a release build with uniform payers and an outbox in memory that hashes nothing, a release took 117, 130 and 195 ns before.
+It takes 91, 91 and 138 with a plan, plus 7 to 13 to decode it. Without one it takes 135, 145 and 222, because execution now derives a plan from the
+outbox and applies that. The old loop would save those 15 to 27 ns, but it is a second implementation, and it cannot refuse before its first change.
+
+That refusal is needed. The design assumed that a rejected plan could always fall back to the outbox. But after a wrong plan has released another payer's money,
+the outbox's own hold is no longer covered, and the old loop panicked on every replica. Such outcomes are now ignored.
+
+The planned threshold of 1,024 unresolved holds would have covered live traffic, which has a round trip's worth in transit, and reads them from the page cache.
+
+### Detecting a wrong plan
+
+A release event has only sequence numbers, and a head only totals. So a plan that moves an amount between two payers of one currency changes no hash that an auditor
+recomputes, until a later event depends on those balances. The replicas must find it.
+
+| Option | Result |
+|---|---|
+| The scrub compares the log's plans with the outbox | A pass takes up to five days, and the next snapshot discards those holds |
+| The activity indexer compares them with the blocks' holds | No further read today, but it cannot check the next hold's location, and step F removes those reads |
+| A cursor in a file, which limits the discard | A start also discards, so the file would need a sync before each snapshot |
+| **The executor queues a digest of each plan, and a snapshot waits for their comparison** | Chosen. No stored cursor: a restart executes again whatever was not compared |
+
+So the outbox's reads have moved behind the drain, into the background budget, and are not saved. At 8 MiB/s, the reference's 200 MB delay the next snapshot by about 25 s.
+A snapshot that is overdue during a drain forces the comparison, and its reads, at once.
 
 ## Options
 

@@ -161,6 +161,9 @@ pub struct Storage {
     pub is_key_on_data_volume: Option<bool>,
     /// Why the commit index beside the signing key, which detects a rollback, cannot be written.
     pub commit_record_error: Option<String>,
+    /// The first block in which the leader's release plan differs from this replica's outbox. The
+    /// balances of the region's payers may then be wrong.
+    pub wrong_release_plan: Option<String>,
 }
 
 impl Storage {

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
-use zledger_types::encoding::Format;
 use zledger_types::view::{ClosureState, RegionView};
 use zledger_types::{
-    ChannelBatch, ChannelSummary, Currency, Flows, HoldBatch, OutcomeBatch, RegionId, Stream, Tally,
+    ChannelBatch, ChannelSummary, Currency, Flows, HoldWindow, OutcomeBatch, RegionId, ReleasePlan,
+    Stream, Tally,
 };
 
 use crate::GatewayStore;
@@ -36,9 +37,8 @@ pub(crate) struct StreamTotals {
     stream: Stream,
     /// See [`select_tallies`].
     tallies: BTreeMap<Currency, [Tally; 2]>,
-    /// This region's hold batch that the last outcome decided. Outcomes carry no amounts.
-    holds: HoldBatch,
-    next_hold_index: u64,
+    /// This region's holds that the last outcomes decided. Outcomes carry no amounts.
+    holds: HoldWindow,
     /// With `resolved_count`, the holds that the initial `tallies` have. After a readmission, the
     /// stream repeats the outcomes of those that ended while the channel was stopped.
     closure: ClosureState,
@@ -63,8 +63,7 @@ impl StreamTotals {
             peer,
             stream,
             tallies: tallies.collect(),
-            holds: HoldBatch::default(),
-            next_hold_index: view.resolving_index,
+            holds: HoldWindow::new(view.resolving_index, None),
             closure: view.closure.clone(),
             resolved_count,
         }
@@ -77,9 +76,18 @@ impl StreamTotals {
 
     /// Moves past the hold batches before `resolving_index`, which the outbox may discard.
     pub fn skip_resolved_batches(&mut self, resolving_index: u64) {
-        if self.next_hold_index < resolving_index {
-            (self.holds, self.next_hold_index) = (HoldBatch::default(), resolving_index);
-        }
+        self.holds.skip_to_index(resolving_index);
+    }
+
+    /// Returns the plan of the stream's next `outcomes`, whose next hold must be in the tree. It has
+    /// the errors of [`Self::add_channel_batch`], which must follow it and then reads nothing.
+    pub fn create_plan(
+        &mut self,
+        outcomes: &OutcomeBatch,
+        store: &impl GatewayStore,
+    ) -> io::Result<Option<ReleasePlan>> {
+        self.load_holds(outcomes.first_sequence..outcomes.get_end() + 1, store)?;
+        Ok(self.holds.create_plan(outcomes))
     }
 
     /// Adds the stream's next channel batch. An outcome's hold must precede a signing point. If it
@@ -122,35 +130,29 @@ impl StreamTotals {
         channel_batch: &OutcomeBatch,
         store: &impl GatewayStore,
     ) -> io::Result<()> {
-        let get_end = |holds: &HoldBatch| holds.first_sequence + holds.transfers.len() as u64;
-        let is_open = |sequence: &u64| !self.closure.is_resolved(*sequence, self.resolved_count);
-        let Some(last_sequence) = channel_batch.get_sequences().rfind(is_open) else {
-            return Ok(());
-        };
-        let mut next_holds = Vec::new();
-        while get_end(next_holds.last().unwrap_or(&self.holds)) <= last_sequence {
-            let index = self.next_hold_index + next_holds.len() as u64;
-            let bytes = store.read_channel_batch(self.peer, Stream::Holds, index)?;
-            next_holds.push(HoldBatch::decode(&bytes)?);
-        }
-        let mut next_holds = next_holds.into_iter();
-        let mut refusals = channel_batch.refusals.iter().peekable();
-        for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
-            let is_refused = refusals.next_if(|refusal| refusal.offset == offset).is_some();
-            if !is_open(&sequence) {
-                continue;
+        let is_resolved =
+            |totals: &Self, sequence| totals.closure.is_resolved(sequence, totals.resolved_count);
+        let mut open = channel_batch.get_sequences().filter(|&it| !is_resolved(self, it));
+        let Some(first_sequence) = open.next() else { return Ok(()) };
+        let sequences = first_sequence..open.next_back().unwrap_or(first_sequence) + 1;
+        self.load_holds(sequences.clone(), store)?;
+        self.holds.locate_hold(first_sequence).ok_or(io::ErrorKind::NotFound)?;
+        let refusals = channel_batch.refusals.iter();
+        let refused = refusals.map(|it| channel_batch.first_sequence + u64::from(it.offset));
+        let mut refused = refused.skip_while(|&it| it < first_sequence).peekable();
+        for (sequence, transfer) in sequences.clone().zip(self.holds.list_holds(sequences)) {
+            let is_refused = refused.next_if_eq(&sequence).is_some();
+            if !is_resolved(self, sequence) {
+                let tallies = self.tallies.entry(transfer.currency).or_default();
+                tallies[usize::from(is_refused)].record(transfer.amount);
             }
-            while sequence >= get_end(&self.holds) {
-                self.holds = next_holds.next().ok_or(io::ErrorKind::NotFound)?;
-                self.next_hold_index += 1;
-            }
-            let index = sequence.checked_sub(self.holds.first_sequence);
-            let transfer = index.and_then(|index| self.holds.transfers.get(index as usize));
-            let transfer = transfer.ok_or(io::ErrorKind::NotFound)?;
-            let tallies = self.tallies.entry(transfer.currency).or_default();
-            tallies[usize::from(is_refused)].record(transfer.amount);
         }
         Ok(())
+    }
+
+    fn load_holds(&mut self, sequences: Range<u64>, store: &impl GatewayStore) -> io::Result<()> {
+        let read_channel_batch = |index| store.read_channel_batch(self.peer, Stream::Holds, index);
+        self.holds.load_holds(sequences, read_channel_batch)
     }
 }
 

@@ -43,6 +43,9 @@ pub struct GatewayConfig {
     pub seed: u64,
     /// The height of the first block after the region's last restore from a backup, or 0.
     pub restore_height: u64,
+    /// While a channel has at least this many unresolved holds, its outcomes are proposed with a
+    /// [`ReleasePlan`](zledger_types::ReleasePlan).
+    pub min_planned_backlog: u64,
 }
 
 /// What the region's drain pacer needs to know.
@@ -91,13 +94,21 @@ impl<S: GatewayStore> Gateway<S> {
         view: Arc<RegionView>,
         now: Now,
     ) -> io::Result<Self> {
-        let GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height } =
-            config;
+        let GatewayConfig {
+            genesis,
+            signer,
+            settings,
+            disabled_detours,
+            seed,
+            restore_height,
+            min_planned_backlog,
+        } = config;
         let region = signer.region;
         let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
-        let peers = (genesis.region_ids().filter(|id| *id != region))
-            .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
+        let peers = (genesis.region_ids().filter(|id| *id != region)).map(|id| {
+            (id, Peer::new((region, id), incarnation, (settings, min_planned_backlog), &view, now))
+        });
         Ok(Self {
             region,
             restore_height,

@@ -102,12 +102,19 @@ impl Peer {
     pub fn new(
         (region, id): (RegionId, RegionId),
         incarnation: u64,
-        settings: LinkSettings,
+        (settings, min_planned_backlog): (LinkSettings, u64),
         view: &RegionView,
         now: Now,
     ) -> Self {
-        let create_receiver =
-            |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
+        let create_receiver = |stream| {
+            StreamReceiver::new(
+                (region, id),
+                stream,
+                view,
+                incarnation as Epoch,
+                min_planned_backlog,
+            )
+        };
         let state = view.peers[id.index()].link;
         Self {
             region,
@@ -143,6 +150,7 @@ impl Peer {
                 stream,
                 view,
                 receiver.get_cursor().epoch.wrapping_add(1),
+                receiver.min_planned_backlog,
             );
         }
         self.close_session();

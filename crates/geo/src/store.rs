@@ -16,7 +16,8 @@ use zledger_types::{
 pub trait GatewayStore: Clone {
     /// Returns the encoding of channel batch `index` of the `stream` to `peer`. The channel batch's
     /// leaf is the leaf hash of these bytes. A hold batch that was resolved and discarded must give
-    /// [`io::ErrorKind::NotFound`], which is not fatal.
+    /// [`io::ErrorKind::NotFound`], which is not fatal. The bytes must be verified against the
+    /// stream's tree, because every replica executes the release plan that is built from them.
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 
     /// Returns the range proof of the non-empty `range` in the stream's tree of `size` channel

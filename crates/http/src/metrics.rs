@@ -64,6 +64,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |status| status.storage.damage_age_ms.map(convert_ms)),
     ("key_on_data_volume", "1 if the signing key is on the data directory's volume", |status| Some(status.storage.is_key_on_data_volume?.into())),
     ("commit_record_failing", "1 if the commit index beside the signing key cannot be written", |status| Some(status.storage.commit_record_error.is_some().into())),
+    ("wrong_release_plan", "1 if an executed release plan differs from the outbox", |status| Some(status.storage.wrong_release_plan.is_some().into())),
     ("quarantined", "1 if the replica is quarantined", |status| Some(status.storage.quarantine.is_some().into())),
     ("shortfalls", "Transfers with a shortfall from a readmission", |status| Some(status.shortfall_count as f64)),
     ("state_root_height", "Height of the latest certified state root, or 0", |status| Some(status.storage.state_root_height.unwrap_or(0) as f64)),

@@ -16,6 +16,7 @@ use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_versions::PeerVersions;
+use crate::plan_check::PlanQueue;
 use crate::published::{
     CallStatus, ExecutorStatus, GatewayStatus, MirrorStatus, NodeStatus, Published,
 };
@@ -50,6 +51,7 @@ pub(crate) struct Context {
     /// The end of the log at the start.
     pub recovered_height: u64,
     pub history: History,
+    pub plans: PlanQueue,
     pub archive: Arc<Archive>,
     pub reads: ReadQueues,
     pub limiter: Arc<Limiter>,

@@ -67,7 +67,10 @@ pub struct Executor {
 
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
-        let outbox = ReadAheadOutbox::new(context.history.files.clone());
+        let outbox = ReadAheadOutbox::new(
+            context.history.files.clone(),
+            context.settings.min_planned_backlog,
+        );
         Self {
             context,
             ledger,
@@ -132,6 +135,10 @@ impl Executor {
         }
         let capture = find_capture(&block, &results);
         self.record_state_roots(&block, &results, ports);
+        if !block.commands.is_empty() {
+            let previous_view = self.context.history.get_view();
+            self.context.plans.record_block(&previous_view, entry.index, &block, &results);
+        }
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.record_work(&block, ports);
         let history = &self.context.history;
@@ -274,7 +281,8 @@ impl Executor {
             account_count: self.ledger.account_count() as u64,
             delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
             rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
-            is_draining: view.is_reconciling(),
+            // A snapshot that waits for the comparison would pause the indexes meanwhile.
+            is_draining: view.is_reconciling() || self.context.plans.has_plan_up_to(view.height),
         }
     }
 

@@ -157,6 +157,7 @@ impl GatewayActor {
                 };
                 let config = GatewayConfig {
                     restore_height,
+                    min_planned_backlog: self.context.settings.min_planned_backlog,
                     genesis: self.context.genesis.clone(),
                     signer: self.context.signer.clone(),
                     settings: self.context.settings.link,

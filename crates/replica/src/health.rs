@@ -16,12 +16,15 @@ use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
+use crate::hint_file::{load_hint, replace_hint};
 use crate::host_record::HostRecord;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
 /// An empty file that shows a quarantine even if no file can be read.
 const QUARANTINE_MARKER_NAME: &str = "quarantined";
+/// Has the first finding of the [plan check](crate::plan_check), until an operator removes it.
+const WRONG_PLAN_NAME: &str = "wrong-release-plan";
 
 /// What a driver does after an actor or [`Replica::open`](crate::Replica::open) has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +93,7 @@ pub struct Health {
     available_bytes: AtomicU64,
     /// The corruption count, and the monotonic time in milliseconds at which it was first seen.
     latest_corruption: Mutex<(u64, u64)>,
+    wrong_plan: OnceLock<String>,
     pub(crate) scrub_pass_count: AtomicU64,
     /// Makes the executor take a snapshot at the next signing point.
     pub(crate) needs_snapshot: AtomicBool,
@@ -131,6 +135,9 @@ impl Health {
             min_available_bytes: config.settings.min_available_bytes,
             available_bytes: disk.get_available_bytes()?.into(),
             latest_corruption: Mutex::default(),
+            wrong_plan: load_hint(disk, WRONG_PLAN_NAME).map_or_else(OnceLock::new, |cause| {
+                String::from_utf8_lossy(&cause).into_owned().into()
+            }),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
             unconfirmed_sample: Mutex::default(),
@@ -258,6 +265,15 @@ impl Health {
         self.update_identity(|identity| add_corruption(identity, cause))
     }
 
+    /// Reports a release plan that differs from the outbox. The status keeps the first `cause`.
+    pub(crate) fn record_wrong_plan(&self, cause: String) -> io::Result<()> {
+        tracing::error!("{cause}");
+        match self.wrong_plan.set(cause.clone()) {
+            Ok(()) => replace_hint(&*self.disk, WRONG_PLAN_NAME, cause.as_bytes()),
+            Err(_) => Ok(()),
+        }
+    }
+
     /// Rewrites the identity files if one of them is corrupted.
     pub(crate) fn repair_identity(&self) -> io::Result<()> {
         let store_guard = self.store_lock.lock();
@@ -306,6 +322,7 @@ impl Health {
             quarantine: identity.quarantine.clone(),
             is_key_on_data_volume: self.host_record.is_on_data_volume(),
             commit_record_error: self.host_record.get_error(),
+            wrong_release_plan: self.wrong_plan.get().cloned(),
         }
     }
 }

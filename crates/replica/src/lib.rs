@@ -45,6 +45,7 @@ mod message;
 mod mirror_actor;
 mod peer_copy;
 mod peer_versions;
+mod plan_check;
 mod published;
 mod read_queue;
 mod read_wait;

@@ -16,6 +16,7 @@ use crate::commit_record::store_commit_index;
 use crate::consensus_actor::clock::TimeRecordWriter;
 use crate::context::Context;
 use crate::peer_copy::PeerCopy;
+use crate::plan_check::PlanChecker;
 use crate::scrub::{Scrub, ScrubPace};
 use crate::snapshots::PendingSnapshot;
 use crate::state_root::StateRootActor;
@@ -59,6 +60,7 @@ pub struct Maintenance {
     disk: Arc<dyn Disk>,
     index: IndexMaintainer,
     activity: ActivityMaintainer,
+    plan_checker: PlanChecker,
     snapshot: Option<PendingSnapshot>,
     /// The height of the stored base snapshot, or 0.
     base_height: u64,
@@ -107,6 +109,7 @@ impl Maintenance {
             disk,
             index,
             activity: ActivityMaintainer::default(),
+            plan_checker: PlanChecker::default(),
             snapshot: None,
             base_height,
             first_needed_channel_batches: Vec::new(),
@@ -144,6 +147,15 @@ impl Maintenance {
         Ok(if has_work { factor * step_bytes } else { 0 })
     }
 
+    /// Returns the cost in bytes. During a drain, it compares only the plans that a snapshot needs.
+    fn step_plan_check(&mut self) -> io::Result<u64> {
+        let max_height = match self.is_draining {
+            true => self.snapshot.as_ref().map_or(0, PendingSnapshot::height),
+            false => u64::MAX,
+        };
+        self.plan_checker.run_step(&self.context, max_height)
+    }
+
     /// Returns the cost in bytes. The activity index yields to a drain, to a snapshot, and to the
     /// id index, which execution waits for.
     fn step_indexes(&mut self, ports: &impl Ports) -> io::Result<u64> {
@@ -152,8 +164,9 @@ impl Maintenance {
             || self.snapshot.is_some()
             || history.index.is_backlogged()
             || health.is_low_on_space();
-        let cost =
-            self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
+        let cost = self.step_id_index()?
+            + self.step_plan_check()?
+            + self.activity.run_step(&self.context.history, is_paused)?;
         let root_cost = self.roots.run_step(is_paused, &self.context, ports)?;
         let is_busy = cost > 0 || self.snapshot.is_some() || self.roots.is_busy();
         self.context.is_maintaining_index.store(is_busy, Ordering::Relaxed);
@@ -225,7 +238,7 @@ impl Maintenance {
     fn step_snapshot(&mut self) -> io::Result<u64> {
         let Some(snapshot) = &mut self.snapshot else { return Ok(0) };
         let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
-        if snapshot.can_publish(history)? {
+        if !self.context.plans.has_plan_up_to(snapshot.height()) && snapshot.can_publish(history)? {
             self.scrub.snapshot_height = snapshot.height();
             self.first_needed_channel_batches =
                 snapshot.first_unresolved_channel_batches().to_vec();

@@ -129,6 +129,7 @@ impl<P: Ports> Replica<P> {
             }),
             call_actor: Published::default(),
             log_syncs: SyncMonitor::default(),
+            plans: Default::default(),
             activity_count: 0.into(),
             next_head_request_us: 0.into(),
             incarnation,

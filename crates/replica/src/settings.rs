@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_storage::{IndexOptions, LogOptions};
+use zledger_types::view::LARGE_BACKLOG_COUNT;
 use zledger_types::{LinkSettings, RegionId};
 
 use crate::ArchiveSettings;
@@ -25,6 +26,9 @@ pub struct Settings {
     /// A channel batch with this many holds reaches the followers ahead of its block. A smaller one
     /// is live traffic, which should not wait for that. See `journal/parcel-prefetch.md`.
     pub min_prefetch_count: usize,
+    /// While a channel has this many unresolved holds, its outcomes have release plans. Fewer are
+    /// live traffic, whose holds are still in the page cache. See `journal/batch-drain.md`.
+    pub min_planned_backlog: u64,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
@@ -74,6 +78,7 @@ impl Default for Settings {
             overlap_rounds: false,
             reserves_log_space: false,
             min_prefetch_count: 32,
+            min_planned_backlog: LARGE_BACKLOG_COUNT,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
             disabled_detours: BTreeSet::new(),

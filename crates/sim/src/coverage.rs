@@ -120,6 +120,7 @@ define_counters! {
     AutonomousFlush: "An autonomous link was flushed.",
     FullChannelBatch: "A channel batch of the largest size was delivered.",
     Release: "A hold was released.",
+    PlannedOutcomes: "A block had outcomes with a release plan.",
     Refund: "A hold was refunded.",
     DeadlineRefund: "A hold was refunded because its deadline had passed.",
     Cancellation: "A bank cancelled a hold.",

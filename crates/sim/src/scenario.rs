@@ -231,6 +231,7 @@ fn generate_settings(random: &mut Random) -> Settings {
             .collect(),
         overlap_rounds: random.draw_bool(0.5),
         min_prefetch_count: random.choose_item(&[1, 1, 32]),
+        min_planned_backlog: [1, 1, u64::MAX][(initial_segment_bytes / 16 % 3) as usize],
         ..Settings::default()
     }
 }

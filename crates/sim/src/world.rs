@@ -36,7 +36,8 @@ use crate::{Options, Report, logs};
 pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// A warning with one of these words reports bad data, which needs a disk fault.
-const DISTRUST_WORDS: [&str; 5] = ["dropp", "damaged", "discard", "cannot", "skipped"];
+const DISTRUST_WORDS: [&str; 6] =
+    ["dropp", "damaged", "discard", "cannot", "skipped", "release plan"];
 /// What a replica logs about a head of an epoch whose approval it has not executed.
 const EARLY_EPOCH_WARNINGS: [&str; 2] = ["an epoch that is not approved", "with an invalid cut"];
 

@@ -1,7 +1,7 @@
 //! Times decoding and executing uniformly spread holds, credits and releases on one thread, and
 //! then hashing, encoding and loading snapshots of the result.
 //!
-//! `cargo run --release -p zledger-state --example measure_drain`
+//! `cargo run --release -p zledger-state --example measure_drain [-- --plans]`
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/region.rs"]
@@ -14,9 +14,11 @@ use rand::{RngExt, SeedableRng};
 use region::{A, B, TestRegion, create_genesis, create_id, create_transfer, get_euro};
 use rustix::time::{ClockId, clock_gettime};
 use zledger_merkle::hash_leaf;
-use zledger_state::{Ledger, PreparedBlock, Snapshot};
+use zledger_state::{Ledger, Outbox, PreparedBlock, Snapshot};
 use zledger_types::encoding::Format;
-use zledger_types::{Amount, Block, BulkIssuance, Request, Stream, TransferId};
+use zledger_types::{
+    Amount, Block, BulkIssuance, Command, HoldWindow, Request, Stream, TransferId,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -97,10 +99,24 @@ fn time_snapshot_step<T>(name: &str, run: impl FnOnce() -> T) -> T {
 
 fn time_deliveries(name: &str, region: &mut TestRegion, peer: &mut TestRegion, stream: Stream) {
     region.record_head(peer);
-    let deliveries = peer.list_deliveries(region.id, stream);
+    let mut deliveries = peer.list_deliveries(region.id, stream);
+    if stream == Stream::Outcomes && std::env::args().any(|argument| argument == "--plans") {
+        add_plans(deliveries.split_last_mut().unwrap().1, region);
+    }
     let blocks =
         deliveries.chunks(8).map(|chunk| Block { commands: chunk.into(), ..Block::default() });
     time_blocks(name, region, blocks.collect());
+}
+
+fn add_plans(deliveries: &mut [Command], source: &TestRegion) {
+    let mut window = HoldWindow::default();
+    for delivery in deliveries {
+        let (peer, outcomes) = delivery.get_outcomes().unwrap();
+        let read = |index| source.outbox.read_channel_batch(peer, Stream::Holds, index);
+        window.load_holds(outcomes.first_sequence..outcomes.get_end() + 1, read).unwrap();
+        let plan = window.create_plan(outcomes).unwrap();
+        *delivery = Command::DeliverPlannedOutcomes(peer, outcomes.clone(), plan.into());
+    }
 }
 
 /// Executes every other block prepared. Prints the lower quartile of each step's times, which other

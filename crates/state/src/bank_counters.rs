@@ -47,7 +47,7 @@ impl BankCounters {
         channel_batch_index: u64,
         resolved_count: u64,
     ) {
-        let row = self.get_or_insert_row(transfer);
+        let row = self.get_or_insert_row(transfer.debit_account.bank(), transfer.currency);
         row.sent.record(transfer.amount);
         while row.spans.pop_front_if(|span| span.last_sequence < resolved_count).is_some() {}
         if sequence - resolved_count < row.span_width {
@@ -67,19 +67,23 @@ impl BankCounters {
     /// Counts the end of a hold: a release without a `refusal`.
     #[inline]
     pub fn record_resolution(&mut self, transfer: &Transfer, refusal: Option<Reason>) {
-        let row = self.get_or_insert_row(transfer);
+        let row = self.get_or_insert_row(transfer.debit_account.bank(), transfer.currency);
         let Some(reason) = refusal else { return row.released.record(transfer.amount) };
         let create_refund = || (reason, Tally::default());
         let (_, tally) = find_or_push(&mut row.refunds, |refund| refund.0 == reason, create_refund);
         tally.record(transfer.amount);
     }
 
-    /// Returns whether the open holds of the bank and currency of `transfer` can include it.
-    pub fn has_open_hold(&self, transfer: &Transfer) -> bool {
-        let rows = self.0.get(usize::from(transfer.debit_account.bank().0));
-        rows.into_iter().flatten().filter(|row| row.currency == transfer.currency).any(|row| {
-            let hold = Tally { count: 1, amount: transfer.amount.into() };
-            let mut ended = row.refunds.iter().map(|refund| refund.1).chain([row.released, hold]);
+    /// Counts the releases in `tally`.
+    pub fn record_releases(&mut self, bank: BankId, currency: Currency, tally: Tally) {
+        self.get_or_insert_row(bank, currency).released += tally;
+    }
+
+    /// Returns whether the open holds of `bank` in `currency` can include those in `tally`.
+    pub fn has_open_holds(&self, bank: BankId, currency: Currency, tally: Tally) -> bool {
+        let rows = self.0.get(usize::from(bank.0));
+        rows.into_iter().flatten().filter(|row| row.currency == currency).any(|row| {
+            let mut ended = row.refunds.iter().map(|refund| refund.1).chain([row.released, tally]);
             ended.try_fold(row.sent, Tally::checked_sub).is_some()
         })
     }
@@ -108,8 +112,8 @@ impl BankCounters {
     }
 
     #[inline]
-    fn get_or_insert_row(&mut self, transfer: &Transfer) -> &mut CounterRow {
-        let (index, currency) = (usize::from(transfer.debit_account.bank().0), transfer.currency);
+    fn get_or_insert_row(&mut self, bank: BankId, currency: Currency) -> &mut CounterRow {
+        let index = usize::from(bank.0);
         if self.0.len() <= index {
             self.0.resize_with(index + 1, Vec::new);
         }

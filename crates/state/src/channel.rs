@@ -7,6 +7,7 @@ mod audit_state;
 mod cancellation;
 mod invariants;
 mod open_holds;
+mod plan;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,8 +20,8 @@ use zledger_types::service::OutgoingCursors;
 use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
     CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, Stream,
-    Transfer,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, ReleasePlan,
+    Stream, Transfer,
 };
 
 use crate::balances::Balances;
@@ -244,10 +245,11 @@ impl Channel {
     }
 
     /// Releases or refunds each hold that the peer's `channel_batch` decides, unless it was
-    /// cancelled.
+    /// cancelled. It reads the outbox only without a `plan` that the state admits.
     pub fn deliver_outcomes(
         &mut self,
         channel_batch: &OutcomeBatch,
+        plan: Option<&ReleasePlan>,
         balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
@@ -264,8 +266,22 @@ impl Channel {
         let Some(skips) = is_next.then(|| self.list_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
         };
-        self.view.delivered_outcome_batches += 1;
-        self.resolve_holds(channel_batch, skips, balances, outbox)
+        let planned = plan
+            .and_then(|plan| self.resolve_planned_holds((channel_batch, plan), &skips, balances));
+        let result = match planned {
+            Some(result) => result,
+            None => {
+                let result = self.resolve_holds(channel_batch, skips, balances, outbox)?;
+                match result.get_resolution().filter(|_| plan.is_some()) {
+                    Some((refunded, skips)) => {
+                        CommandResult::ResolvedWithoutPlan(refunded.to_vec(), skips.to_vec())
+                    }
+                    None => result,
+                }
+            }
+        };
+        self.view.delivered_outcome_batches += u64::from(result.is_resolution());
+        Ok(result)
     }
 
     /// Like [`Self::deliver_outcomes`], for a stopped channel, after `skipped_count` holds that stay
@@ -332,52 +348,6 @@ impl Channel {
         }
         self.view.resolved_count += u64::from(channel_batch.count);
         Ok(self.complete_resolution(refunded, skips))
-    }
-
-    /// Ends the next holds. Those at the offsets in `skips` were refunded by their cancellation.
-    fn resolve_holds(
-        &mut self,
-        channel_batch: &OutcomeBatch,
-        skips: Vec<u32>,
-        balances: &mut Balances,
-        outbox: &impl Outbox,
-    ) -> io::Result<CommandResult> {
-        let mut refunded = Vec::with_capacity(channel_batch.refusals.len() - skips.len());
-        let (mut refusals, mut skipped) =
-            (channel_batch.refusals.iter().peekable(), skips.iter().peekable());
-        let mut payers = Vec::new().into_iter();
-        for offset in 0..channel_batch.count {
-            self.load_resolving(outbox)?;
-            let holds = self.resolving.as_ref().expect("the hold is in a closed channel batch");
-            let index = (self.view.resolved_count - holds.first_sequence) as usize;
-            if payers.len() == 0 {
-                let upcoming =
-                    holds.transfers[index..].iter().take((channel_batch.count - offset) as usize);
-                payers = balances
-                    .accounts
-                    .find_all(upcoming.map(|upcoming| upcoming.debit_account))
-                    .into_iter();
-            }
-            let transfer = &holds.transfers[index];
-            let payer = payers.next().flatten().expect("a hold has an account");
-            let refusal =
-                refusals.next_if(|refusal| refusal.offset == offset).map(|refusal| refusal.reason);
-            if refusal.is_some() && skipped.next_if_eq(&&offset).is_some() {
-                self.unsent.record_skip(transfer);
-            } else {
-                balances.resolve(payer, transfer, refusal.is_some());
-                record_ending((&mut self.banks, &mut self.flows), transfer, refusal, &mut refunded);
-            }
-            self.view.resolved_count += 1;
-            if index + 1 == holds.transfers.len() {
-                (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
-            }
-        }
-        self.load_resolving(outbox)?;
-        let first_sequence = self.update_oldest_hold();
-        let result = self.complete_resolution(refunded, skips);
-        self.unsent.clear_masks_before(first_sequence);
-        Ok(result)
     }
 
     /// Takes the time of the oldest unresolved hold from its channel batch, which must be loaded.

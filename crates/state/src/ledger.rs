@@ -351,10 +351,11 @@ impl Ledger {
             Command::Control(zledger_types::Control::AdoptReadmission(adoption)) => {
                 self.adopt_readmission(adoption).map(|()| Ok(CommandResult::Applied))
             }
-            Command::DeliverOutcomes(peer, channel_batch)
-            | Command::DeliverPlannedOutcomes(peer, channel_batch, _) => (cross_region
+            Command::DeliverOutcomes(peer, outcomes) => (cross_region.get_channel(*peer))
+                .map(|channel| channel.deliver_outcomes(outcomes, None, balances, outbox)),
+            Command::DeliverPlannedOutcomes(peer, outcomes, plan) => (cross_region
                 .get_channel(*peer))
-            .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
+            .map(|channel| channel.deliver_outcomes(outcomes, Some(plan), balances, outbox)),
             Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
             Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),

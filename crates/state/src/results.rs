@@ -38,6 +38,8 @@ pub enum CommandResult {
     Expired(Vec<bool>),
     /// These runs of holds ended. The holds between them had ended before.
     ResolvedRuns(Vec<ResolvedRun>),
+    /// Like `ResolvedWithSkips`, by the outbox, because the command's plan contradicts the state.
+    ResolvedWithoutPlan(Vec<Transfer>, Vec<u32>),
 }
 
 /// Consecutive holds that ended after the closure of their channel.
@@ -68,7 +70,8 @@ impl CommandResult {
     pub fn get_resolution(&self) -> Option<(&[Transfer], &[u32])> {
         match self {
             Self::Resolved(refunded) => Some((refunded, &[])),
-            Self::ResolvedWithSkips(refunded, skips) => Some((refunded, skips)),
+            Self::ResolvedWithSkips(refunded, skips)
+            | Self::ResolvedWithoutPlan(refunded, skips) => Some((refunded, skips)),
             _ => None,
         }
     }

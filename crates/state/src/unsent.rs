@@ -70,6 +70,18 @@ impl UnsentHolds {
         *self.bank_counts.entry(transfer.debit_account.bank()).or_default() += 1;
     }
 
+    /// Returns whether the cancelled holds can include all of `transfers`.
+    pub fn has_cancelled_holds(&self, transfers: &[&Transfer]) -> bool {
+        let (mut tallies, mut counts) = (BTreeMap::<_, Tally>::new(), BTreeMap::<_, u64>::new());
+        for transfer in transfers {
+            tallies.entry(transfer.currency).or_default().record(transfer.amount);
+            *counts.entry(transfer.debit_account.bank()).or_default() += 1;
+        }
+        let subtract = |(currency, tally)| self.tallies.get(&currency)?.checked_sub(tally);
+        tallies.into_iter().all(|pair| subtract(pair).is_some())
+            && counts.iter().all(|(bank, count)| self.bank_counts.get(bank) >= Some(count))
+    }
+
     /// Counts the refusal of a cancelled hold. [`Self::remove_resolved`] must follow.
     pub fn record_skip(&mut self, transfer: &Transfer) {
         let tally = self.tallies.entry(transfer.currency).or_default();

@@ -33,6 +33,7 @@ mod extension;
 mod genesis;
 mod head;
 mod head_encoding;
+mod hold_window;
 mod ids;
 mod limits;
 mod link;
@@ -98,6 +99,7 @@ pub use event::Event;
 pub use extension::Extended;
 pub use genesis::{AccountIdError, Genesis, GenesisError, Region};
 pub use head::{CertifiedHead, Head, Totals, Tree};
+pub use hold_window::HoldWindow;
 pub use ids::{
     AccountId, BankId, MAX_REGION_COUNT, MAX_REPLICA_COUNT, Position, Principal, RegionId,
     RequestKey, TransferId,

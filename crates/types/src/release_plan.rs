@@ -11,7 +11,7 @@ use crate::encoding::append_encoding;
 use crate::encoding::columns::{
     ByteString, read_accounts, read_count, read_integers, write_accounts, write_integers,
 };
-use crate::{AccountId, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Transfer};
+use crate::{AccountId, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Transfer};
 
 /// The holds that one [`OutcomeBatch`] decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,15 @@ pub struct HoldLocation {
     pub first_sequence: u64,
     /// The time that the channel batch records for the hold.
     pub time_ms: u64,
+}
+
+impl HoldLocation {
+    /// Returns the location of the hold `sequence` of `holds`, which are at `channel_batch_index`.
+    pub fn new(channel_batch_index: u64, holds: &HoldBatch, sequence: u64) -> Self {
+        let first_sequence = holds.first_sequence;
+        let time_ms = holds.get_time_ms((sequence - first_sequence) as usize);
+        Self { channel_batch_index, first_sequence, time_ms }
+    }
 }
 
 impl ReleasePlan {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Live traffic keeps far fewer holds in transit, and a drain of fewer ends too soon to matter.
-const LARGE_BACKLOG_COUNT: u64 = 50_000;
+pub const LARGE_BACKLOG_COUNT: u64 = 50_000;
 
 /// A copy of the cross-region state after one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +117,16 @@ impl RegionView {
                 && peer.alarm.is_none()
                 && !is_stopped
         })
+    }
+
+    /// Returns whether the leader adds a [`ReleasePlan`](crate::ReleasePlan) to the next outcomes
+    /// from `peer`, if it does so from `min_backlog` unresolved holds on.
+    pub fn expects_release_plans(&self, peer: RegionId, min_backlog: u64) -> bool {
+        self.administration.protocol_version >= crate::ProtocolVersion::V4
+            && self.peers[peer.index()].count_outgoing() >= min_backlog
+            && [peer, self.membership.region]
+                .iter()
+                .all(|it| self.peers[it.index()].alarm.is_none())
     }
 
     /// Returns whether a readmission of `peer` is approved, and no head of its new epoch is recorded.

@@ -82,6 +82,19 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerWrongReleasePlan",
+        urgency: Urgency::Page,
+        threshold: 0.0,
+        expression: "zledger_wrong_release_plan == 1",
+        delay: "0s",
+        summary: "Replica {{ $labels.replica }} of {{ $labels.region }} has executed a release \
+            plan that differs from its outbox",
+        check: Check::Replica(|status, _| {
+            let cause = status.storage.wrong_release_plan.as_ref()?;
+            Some(format!("may have wrong balances of payers: {cause}."))
+        }),
+    },
+    Condition {
         name: "ZledgerArchiveProblem",
         urgency: Urgency::Ticket,
         threshold: 0.0,

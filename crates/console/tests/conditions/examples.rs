@@ -153,6 +153,11 @@ pub fn list_examples() -> Vec<Example> {
         "detects a rollback: read-only",
         &[("/va/1/storage/commit_record_error", json!("read-only"))],
     );
+    add(
+        &["ZledgerWrongReleasePlan"],
+        "wrong balances of payers: block 7",
+        &[("/va/1/storage/wrong_release_plan", json!("block 7"))],
+    );
     let problems = [("/va/1/storage/archive_problems", json!(["/mnt/a: blocks-7 is missing"]))];
     add(&["ZledgerArchiveProblem"], "cannot use its archive: /mnt/a: blocks-7", &problems);
     add(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zledger_merkle::{narrow_range_proof, verify_range};
-use zledger_types::view::{PeerView, RegionView};
+use zledger_types::view::{CancellationView, PeerView, RegionView};
 use zledger_types::{
     Alarm, AlarmKind, AlarmProof, CertifiedHead, ChannelBatch, ChannelBatchProof, Command, Hash,
     MAX_CHANNEL_BATCH_SIZE, Now, RegionId, Stream, TreeHead, hash_stream_item,
@@ -53,6 +53,8 @@ pub(crate) struct StreamReceiver {
     may_be_late: bool,
     /// Of the proposed channel batches.
     totals: StreamTotals,
+    /// See [`GatewayConfig::min_planned_backlog`](crate::GatewayConfig::min_planned_backlog).
+    pub min_planned_backlog: u64,
 }
 
 /// Channel batches that a verified head commits to.
@@ -69,6 +71,7 @@ impl StreamReceiver {
         stream: Stream,
         view: &RegionView,
         epoch: Epoch,
+        min_planned_backlog: u64,
     ) -> Self {
         let totals = StreamTotals::new(peer, stream, view);
         let may_be_late = stream == Stream::Outcomes
@@ -93,6 +96,7 @@ impl StreamReceiver {
             next_sequence,
             may_be_late,
             totals,
+            min_planned_backlog,
         };
         if let Some(recorded_head) = &view.recorded_head {
             receiver.handle_verified_head(recorded_head);
@@ -165,7 +169,9 @@ impl StreamReceiver {
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let masks = &view.channels[self.peer.index()].cancellations.masks;
+        let CancellationView { masks, sendable_count, .. } =
+            &view.channels[self.peer.index()].cancellations;
+        let has_backlog = view.expects_release_plans(self.peer, self.min_planned_backlog);
         self.totals.skip_resolved_batches(view.channels[self.peer.index()].resolving_index);
         let view = &view.peers[self.peer.index()];
         let is_starved = self.queue.is_empty() && self.get_progress().0 > self.received_count;
@@ -191,12 +197,24 @@ impl StreamReceiver {
             let Some(recorded_head) = heads.acquire_recorded_head(now, key, counts, outputs) else {
                 break;
             };
-            match self.totals.add_channel_batch(&channel_batch, store) {
+            let plan = match &channel_batch {
+                ChannelBatch::Outcomes(outcomes)
+                    if has_backlog
+                        && end_sequence < *sendable_count
+                        && !self.totals.is_late(outcomes.first_sequence) =>
+                {
+                    self.totals.create_plan(outcomes, store)
+                }
+                _ => Ok(None),
+            };
+            let add_channel_batch =
+                |plan| self.totals.add_channel_batch(&channel_batch, store).map(|()| plan);
+            let plan = match plan.and_then(add_channel_batch) {
                 // Only a deposed leader finds a hold that it has not resolved discarded.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => break,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 result => result?,
-            }
+            };
             let summary = &recorded_head.head.channels[self.region.index()];
             let ignores_mask = matches!(&channel_batch, ChannelBatch::Outcomes(outcomes) if masks.list_refused_offsets(outcomes).is_none());
             if ignores_mask || !self.totals.matches_summary(summary, end_sequence) {
@@ -214,9 +232,10 @@ impl StreamReceiver {
                 {
                     Command::DeliverLateOutcomes(self.peer, self.proposed_count - 1, outcomes)
                 }
-                ChannelBatch::Outcomes(channel_batch) => {
-                    Command::DeliverOutcomes(self.peer, channel_batch)
-                }
+                ChannelBatch::Outcomes(outcomes) => match plan {
+                    Some(plan) => Command::DeliverPlannedOutcomes(self.peer, outcomes, plan.into()),
+                    None => Command::DeliverOutcomes(self.peer, outcomes),
+                },
             }));
         }
         Ok(())

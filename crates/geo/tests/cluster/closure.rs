@@ -433,7 +433,7 @@ fn closure_reads_an_outbox_that_is_not_in_memory() {
     cluster.run_for(5000);
     cluster.network.isolate_region(0);
     submit_transfers(&mut cluster, 0, FAULTY, 600);
-    cluster.regions[0].history.evict_outbox();
+    cluster.regions[0].history.fail_hold_reads(std::io::ErrorKind::WouldBlock, 1);
     roll_back(&mut cluster, height);
     resume_local_writes(&mut cluster);
     cluster.run_until(20_000, Cluster::is_drained);

@@ -6,6 +6,7 @@ mod checkpoints;
 mod closure;
 mod harness;
 mod members;
+mod release_plans;
 mod restore;
 mod routing;
 mod slow_links;

@@ -146,6 +146,7 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         damage_age_ms: storage.damage_age_ms,
         is_key_on_data_volume: Some(storage.is_key_on_data_volume),
         commit_record_error: storage.commit_record_error,
+        wrong_release_plan: storage.wrong_release_plan,
         quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
     }
 }

@@ -16,16 +16,21 @@ use crate::read_queue::ReadQueues;
 pub(super) struct ReadAheadOutbox {
     files: Files,
     loader: HistoryLoader,
+    min_planned_backlog: u64,
 }
 
 impl ReadAheadOutbox {
-    pub fn new(files: Files) -> Self {
-        Self { files, loader: HistoryLoader::default() }
+    pub fn new(files: Files, min_planned_backlog: u64) -> Self {
+        Self { files, loader: HistoryLoader::default(), min_planned_backlog }
     }
 
-    /// Starts to load the channel batches that the outcomes after `view` resolve.
+    /// Starts to load the channel batches that the outcomes after `view` resolve, unless those
+    /// will have release plans.
     pub fn read_ahead(&self, view: &RegionView, queues: &ReadQueues, ports: &impl Ports) {
         for (peer, channel) in (0..).map(RegionId).zip(&view.channels) {
+            if view.expects_release_plans(peer, self.min_planned_backlog) {
+                continue;
+            }
             let file = self.files.get_stream(peer, Stream::Holds);
             self.loader.read_ahead(
                 Tree::Stream(peer, Stream::Holds),

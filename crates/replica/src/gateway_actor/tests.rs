@@ -62,6 +62,15 @@ fn open_host(ports: &RecordingPorts, disk: &MemoryDisk) -> GatewayActor {
     Replica::open(config, ports.clone()).unwrap().gateway
 }
 
+fn run_loads(host: &GatewayActor, ports: &RecordingPorts) {
+    host.loader.start_loads(&host.context.reads, ports, || None);
+    for effect in ports.0.take() {
+        if let Effect::Call(CallInput::Run(job)) = effect {
+            job();
+        }
+    }
+}
+
 #[test]
 fn follower_signs_only_the_signing_points_of_the_current_term() {
     let ports = RecordingPorts::default();
@@ -100,12 +109,28 @@ fn corruption_that_only_a_load_of_checkpoints_meets_is_recorded() {
     disk.set_cold(true);
     let store = HistoryStore { context: host.context.clone(), loader: host.loader.clone() };
     assert!(!store.prepare_checkpoint(1));
-    host.loader.start_loads(&host.context.reads, &ports, || None);
-    for effect in ports.0.take() {
-        if let Effect::Call(CallInput::Run(job)) = effect {
-            job();
-        }
-    }
+    run_loads(&host, &ports);
     store.prepare_checkpoint(1);
     assert!(host.context.health.get_identity().is_corrupted);
+}
+
+/// A release plan is built from these reads, and no follower repeats them before it executes it.
+#[test]
+fn hold_batch_with_valid_checksums_and_another_leaf_is_never_returned() {
+    for is_cold in [false, true] {
+        let (ports, disk) = (RecordingPorts::default(), MemoryDisk::new());
+        let host = open_host(&ports, &disk);
+        let (peer, stream) = (RegionId(0), zledger_types::Stream::Holds);
+        let file = host.context.history.files.get_stream(peer, stream);
+        file.append(&[2; 100], zledger_merkle::hash_leaf(&[1; 100])).unwrap();
+        file.sync().unwrap();
+        disk.set_cold(is_cold);
+        let store = HistoryStore { context: host.context.clone(), loader: host.loader.clone() };
+        let get_error_kind = || store.read_channel_batch(peer, stream, 0).unwrap_err().kind();
+        if is_cold {
+            assert_eq!(get_error_kind(), io::ErrorKind::WouldBlock);
+            run_loads(&host, &ports);
+        }
+        assert_eq!(get_error_kind(), io::ErrorKind::InvalidData);
+    }
 }

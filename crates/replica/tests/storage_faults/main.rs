@@ -21,6 +21,7 @@ mod quarantine;
 mod read_errors;
 mod region;
 mod rejoin;
+mod release_plans;
 mod remote_debits;
 mod repair;
 mod resumption;

@@ -14,6 +14,7 @@ use zledger_types::{
 
 use super::balances::Balances;
 use super::{Checker, LocalWrites, Verdict, fail, require};
+use crate::coverage::Counter;
 
 #[derive(Clone, Default)]
 pub(super) struct Chain {
@@ -180,6 +181,8 @@ impl Checker {
                 }
                 Command::DeliverOutcomes(peer, outcomes)
                 | Command::DeliverPlannedOutcomes(peer, outcomes, _) => {
+                    let has_plan = matches!(command, Command::DeliverPlannedOutcomes(..));
+                    self.coverage.count_if(has_plan, Counter::PlannedOutcomes);
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
                 Command::DeliverFinalOutcomes(head, outcomes, skipped_count) => {

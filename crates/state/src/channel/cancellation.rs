@@ -1,7 +1,7 @@
 //! Refunds holds that are not in the channel's tree, and so never left the region.
 
 use zledger_types::view::CancellationView;
-use zledger_types::{NumberedHold, OutcomeBatch, Reason, Transfer, get_unix_ms};
+use zledger_types::{NumberedHold, OutcomeBatch, Reason, Tally, Transfer, get_unix_ms};
 
 use super::Channel;
 use crate::balances::Balances;
@@ -46,10 +46,11 @@ impl Channel {
         };
         let offset = u8::try_from(sequence - first_sequence).ok()?;
         let payer = balances.find_holder(transfer)?;
+        let tally = Tally { count: 1, amount: transfer.amount.into() };
         let is_allowed = sequence < self.view.sent_count
             && !self.unsent.needs_confirmation
             && self.unsent.masks.find_reason(sequence).is_none()
-            && self.banks.has_open_hold(transfer);
+            && self.banks.has_open_holds(transfer.debit_account.bank(), transfer.currency, tally);
         is_allowed.then(|| {
             balances.resolve(payer, transfer, true);
             self.flows.entry(transfer.currency).or_default().refunded.record(transfer.amount);

@@ -31,7 +31,7 @@ fn cancel(region: &mut TestRegion, hold: &NumberedHold) -> Outcome {
     region.submit(Request::Cancel(Box::new(hold.clone())))
 }
 
-fn stop_channel(regions: [&mut TestRegion; 2]) {
+pub fn stop_channel(regions: [&mut TestRegion; 2]) {
     for region in regions {
         let alarm =
             Alarm { region: B, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
@@ -49,7 +49,7 @@ fn create_region(version: ProtocolVersion) -> TestRegion {
 }
 
 /// Delivers the holds of `source` with their masks, as its gateway would.
-fn receive_holds(destination: &mut TestRegion, source: &mut TestRegion) {
+pub fn receive_holds(destination: &mut TestRegion, source: &mut TestRegion) {
     destination.record_head(source);
     let masks = source.ledger.get_view().channels[B.index()].cancellations.masks.clone();
     for mut command in source.list_deliveries(B, Stream::Holds) {

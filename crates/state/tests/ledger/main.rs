@@ -7,6 +7,7 @@ mod cancellation;
 mod channel;
 mod model;
 mod packed;
+mod plan;
 mod region;
 mod rules;
 mod snapshot;

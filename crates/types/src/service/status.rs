@@ -140,6 +140,8 @@ pub struct StorageStatus {
     pub is_key_on_data_volume: bool,
     /// Why that commit index cannot be written.
     pub commit_record_error: Option<String>,
+    /// The first executed [`ReleasePlan`](crate::ReleasePlan) that differs from the outbox.
+    pub wrong_release_plan: Option<String>,
 }
 
 /// Where a replica's estimate of its region's time comes from.

@@ -31,7 +31,9 @@ struct Files {
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
     checkpoint_tree: MemoryTree,
-    is_outbox_cold: bool,
+    /// The arguments of [`History::fail_hold_reads`].
+    read_fault: Option<(io::ErrorKind, u64)>,
+    hold_read_count: u64,
 }
 
 impl History {
@@ -68,9 +70,9 @@ impl History {
         *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
     }
 
-    /// Makes each read of a hold batch that may not wait for the disk fail with `WouldBlock`.
-    pub fn evict_outbox(&self) {
-        self.0.borrow_mut().is_outbox_cold = true;
+    /// Of the reads of hold batches that may not wait for the disk, one in `period` fails with `kind`.
+    pub fn fail_hold_reads(&self, kind: io::ErrorKind, period: u64) {
+        self.0.borrow_mut().read_fault = Some((kind, period));
     }
 
     pub fn get_hold_tree(&self, peer: RegionId) -> TreeHead {
@@ -103,8 +105,14 @@ impl Outbox for History {
 
 impl GatewayStore for History {
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        if stream == Stream::Holds && self.0.borrow().is_outbox_cold {
-            return Err(io::ErrorKind::WouldBlock.into());
+        if stream == Stream::Holds {
+            let files = &mut *self.0.borrow_mut();
+            files.hold_read_count += 1;
+            if let Some((kind, period)) = files.read_fault
+                && files.hold_read_count.is_multiple_of(period)
+            {
+                return Err(kind.into());
+            }
         }
         self.read_channel_batch_blocking(peer, stream, index)
     }

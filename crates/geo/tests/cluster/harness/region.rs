@@ -68,8 +68,15 @@ impl Region {
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
         let settings = LinkSettings::default();
         let disabled_detours = Default::default();
-        let config =
-            GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height: 0 };
+        let config = GatewayConfig {
+            genesis,
+            signer,
+            settings,
+            disabled_detours,
+            seed,
+            restore_height: 0,
+            min_planned_backlog: 1,
+        };
         Self::drain_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 
