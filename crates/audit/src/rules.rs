@@ -9,6 +9,7 @@ mod commands;
 mod credentials;
 mod directory;
 mod drain;
+mod link;
 mod members;
 mod readmissions;
 
@@ -20,6 +21,7 @@ use zledger_types::{
 
 pub use self::commands::{record_debited_banks, stop_local_writes};
 pub use self::drain::count_down_drain_limits;
+pub use self::link::compute_send_limit;
 pub use self::members::{accept_member_set, find_signing_set};
 pub(crate) use self::readmissions::get_epoch_start;
 pub use self::readmissions::{

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream, get_unix_ms,
+    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, ProtocolVersion, RegionId,
+    Stream, get_unix_ms,
 };
 
 use crate::arrivals::ArrivalCounter;
@@ -278,6 +279,9 @@ impl Peer {
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
         }
+        if view.administration.protocol_version >= ProtocolVersion::V4 {
+            self.link.enable_send_window();
+        }
         let own_head = cut.get_head(self.region);
         // Before protocol version 4, clocks that step back must not revive a limit.
         let time_ms = own_head.map_or(0, |head| get_unix_ms(head.time_ms)).max(now.unix_ms);
@@ -335,7 +339,8 @@ impl Peer {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
         }
         let can_send_holds =
-            self.link.state().get_send_limit().is_none() && !senders.holds.is_backlogged();
+            self.link.state().get_send_limit().is_none_or(|limit| limit > outgoing.1)
+                && !senders.holds.is_backlogged();
         let load = LinkLoad { can_send_holds, is_lagging: *is_lagging, rtt_ms };
         senders.heads.poll_messages(now, cut, load, store, outputs)
     }
