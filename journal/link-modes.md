@@ -38,6 +38,23 @@ after 1 s. The table has the worst phase.
 At a period of 5 s the link stays connected, because the lower median of a window that is half good
 is good. That is harmless: the mode only gates sending.
 
+## Large backlogs
+
+A second outage within a minute has a hold-down of 8 s, and its holds were too young for a flush. A shorter hold-down would change modes more often, so
+the flush got a second trigger: 16,384 waiting holds. A flush also starts when a session opens, a round trip before the first probe reply. Neither changes a mode.
+
+A flush or a reconciliation moved the whole backlog into the channel's tree within 200 ms, where no hold can be cancelled. The send limit now runs at most 786,432 holds
+ahead of the resolved ones, plus those resolved in the last one to two seconds, in steps of 65,536. The first part covers the receiver's first credit, and the second
+lets one corridor reach the link's rate.
+
+| Where the window lives | Verdict |
+|---|---|
+| In execution, from the resolved count | Rejected: the auditor, the activity index and the simulator's checker would each need the rule, and its size could never change |
+| Stay `autonomous` until the backlog fits | Rejected: operators would see no `reconciling` during a drain |
+| **The gateway sets it in `target_count`, under a flag bit** | All of those already follow the send limit. The detour's 2^64 - 1 is the same flag without a limit |
+
+A reconciliation that began with a window ends when the holds are final that existed once the rest fitted into it, which is slightly later than before.
+
 ## Limits
 
 - Only a first start is exempt. If one region of an existing ledger restarts more than 3 s after the

@@ -60,3 +60,20 @@ Whole drains of 6.5 million transfers per region with the final pacer, which dif
 
 The 50.4 s overstates the gain: that run's latency stayed above normal even at 110,000/s, which
 suggests a contended host. Prefetching was not measured by itself on one machine.
+
+## The node threads at full rate
+
+A profile of a follower's node thread in a drain of 2 x 7 replicas without live load (dev build, a busy machine) had SHA-256 at 27 to 30 ns per transfer,
+copies at 35 to 40, the kernel at 40 to 45 and AES-GCM at 12. The rest was flat, and about 50 ns are the thread's idle work.
+
+- **The leader's hash travels with the bytes,** and a follower only uses it as a key. A CRC from the leader covers both, so a relay's fault still cannot reach
+  other logs. A replica that lies could, but consensus does not tolerate one anyway.
+- **A batch that is not full waits 4 ms** instead of 0.5, and a delivery does not wake a leader whose round is in flight.
+
+| ns per transfer, both builds at the same time, one run | Before | After |
+|---|---|---|
+| Follower: node; log | 246; 72 | 203; 62 |
+| Leader: node; log | 399; 79 | 348; 66 |
+
+The hash explains 27 of the follower's 43 ns. The others were not measured by themselves, and the second build also had the larger windows.
+Encoding a relayed batch once would save about 10 ns (calculated), and needs a multicast in the ports. It was not built.

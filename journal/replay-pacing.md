@@ -263,3 +263,48 @@ again, and nothing was tuned.
 
 3cea187 had also raised the minimum window from 2 to 4 MiB, with no measurement or reason in its journal. The runs under "Credit" used 2 MiB,
 which is restored. Starting at half the size costs one more doubling of the window, about a round trip (calculated).
+
+## A quota that starts high
+
+The budget's pacer gained 50,000/s each second, so the reference could not take under 22 s on any machine, and took 84 to 105 s. On a host whose own noise
+put over 0.5% of the requests above 1.5 times normal, it stayed at the floor at a ratio near 1. A drain of 4 s gives a loop about 30 independent slow
+events, so the first value matters more than any ramp.
+
+The rate now starts at 2 million/s, and a round takes 2.5 ms of it. Longer rounds therefore deliver less before any feedback. Each request multiplies the
+rate by a factor, at once and not at the end of a period, which is an integrator on the rate's logarithm. Starting four times too high costs 23 ms of
+slow requests, and a window of 5 s allows 50.
+
+| Problem | Choice | Rejected by reasoning |
+|---|---|---|
+| One stall makes hundreds of requests slow | Requests that overlap in time halve the rate at most | A limit for each period: a stall spans several, and a plant that is slow above some rate would be probed too often |
+| The host is noisy at any rate | The share that is slow without a drain is added to the 0.7%; a window counts with at most 2% | A higher threshold, which breaks the limit where the baseline has a heavy tail |
+| Multiplicative loops on one host drift apart | The threshold falls from 1.8 at 300,000/s to 1.4 at 5 million/s, so the faster region yields first. Only a slow drain uses the range between the goal and the limit | An additive increase, which tolerates any share at a low rate |
+| Recovery | A doubling in 1.7 s on a quiet host, and faster on a noisy one | Returning to the last rate at once: each return costs a round of slow requests if that rate was the cause |
+
+`pacer/plant_tests.rs` models three regions with self-clocked rounds on one host. Its first plant was set by hand to about the ratio that
+[drain-time.md](drain-time.md) measured for 3cea187. These are the worst of three seeds, and no measurement of the ledger:
+
+| Plant | Deliveries, million | Drain, s | Worst 5 s |
+|---|---|---|---|
+| The cost of 3cea187 | 13 | 21.4; the first region 19.0 | 1.66 |
+| About a seventh of that cost | 13 | 5.0 | 1.36 |
+| The same, and the host stalls 0.5% to 6% of the requests | 13 | 3.9 to 6.5 | Decided by the stalls |
+| A small machine | 2 | 12.7 | 1.89 |
+| Commits of 8 ms | 2 | 22.2 | 1.81 |
+| Commits take 1.4 times as long from the heal on | 2 | 8.6 | 1.80 |
+| 30,000 requests/s; 200 requests/s | 2 | 5.0; 5.5 | 1.67; 1.71 |
+| No requests | 13 | 2.7 | |
+
+- **Stalls that the drain itself causes** count as one halving each, so the loop tolerates 0.6 of them a second. At over 20 ms each they break the limit.
+- **Noise that begins with the drain** counts against it, and a new leader inherits the normal p99 but not the noise. It starts at 300,000/s.
+- **The first real run stayed at the floor:** at 500 requests/s it had not seen the 16,000 requests of eight windows. The first windows now close after 1 s and 250 requests.
+
+### The other limits
+
+- **Credit** starts at 24 MiB instead of 2, and a window is spread over at least 500 ms. So a link starts at 50 MB/s, and the burst of [Credit](#credit) had 125.
+- **Proposed transfers** went from 32,768 to 65,536 for each stream. With about 25 ms from the proposal to the view, that is 2.6 million/s (calculated). More would
+  lengthen the queue in front of other links' live holds, and what `drain pause` lets through.
+- **A signing point** still follows 30,000 deliveries. That limits no rate, and its pass over the changed rows delays a local block in proportion.
+- **The head is not in the first flight.** Its proof must start at the peer's verified head, and an outage always leaves some heads unacknowledged. A wrong guess
+  costs a round trip, and a proof from each candidate needs a new message. The gain would be half a round trip. A flush starts a whole one
+  earlier instead ([link-modes.md](link-modes.md#large-backlogs)).
