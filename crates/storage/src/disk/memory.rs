@@ -111,6 +111,11 @@ impl MemoryDisk {
         self.state.lock().read_bytes
     }
 
+    /// Returns the number of bytes that were written since the last crash.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.state.lock().written_bytes
+    }
+
     /// Returns the number of calls of [`File::sync`] since the last crash.
     pub fn get_sync_count(&self) -> u64 {
         self.state.lock().sync_count
@@ -195,6 +200,7 @@ type Directory = BTreeMap<String, SharedInode>;
 #[derive(Default)]
 struct DiskState {
     read_bytes: u64,
+    written_bytes: u64,
     sync_count: u64,
     blocking_read_count: u64,
     is_cold: bool,
@@ -395,7 +401,10 @@ impl File for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.run_mutation(offset as usize + data.len(), |inode| inode.write(offset as usize, data))
+        let offset = offset as usize;
+        self.run_mutation(offset + data.len(), |inode| inode.write(offset, data))?;
+        self.disk.state.lock().written_bytes += data.len() as u64;
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,8 +3,8 @@
 //! A batch continues in the physical sector in which the previous one ended, and a power loss can
 //! destroy a physical sector that is being written. So the file of the active segment ends with two
 //! slots. Each batch also goes to the older slot, with all earlier bytes of its first physical
-//! sector, and one sync covers both writes. A batch that exceeds a slot is synced first, and only
-//! its last physical sector is copied.
+//! sector, and one sync covers both writes. A large batch is synced first, and only its last
+//! physical sector is copied. That copy also proves the rest to be durable.
 //!
 //! A batch is acknowledged only after its copy is durable. So while every sector of both slots is
 //! valid, nothing after the latest complete copy was acknowledged, and damage there is a destroyed

@@ -48,6 +48,7 @@ struct Batch {
     /// The appended records, and the durable bytes that share a physical sector with them.
     tail: StreamTail,
     slots: TailSlots,
+    max_copy_bytes: u64,
     /// One for each entry.
     spans: Vec<Span>,
     last_index: u64,
@@ -65,6 +66,7 @@ impl LogWriter {
             segment: state.segment.clone(),
             tail,
             slots,
+            max_copy_bytes: u64::MAX,
             spans: Vec::new(),
             last_index: state.layout.last_index,
             hard_state,
@@ -92,6 +94,12 @@ impl LogWriter {
         self.batch.hard_state
     }
 
+    /// Sets the size above which a batch takes a second sync instead of a second write of its bytes.
+    /// By default that is the size of a slot, which is also the upper limit.
+    pub fn set_max_copy_bytes(&mut self, max_copy_bytes: u64) {
+        self.batch.max_copy_bytes = max_copy_bytes;
+    }
+
     /// Buffers `hard_state` and `entries`, which have consecutive indexes and replace the suffix
     /// that starts at the first of them. Does no I/O.
     pub fn append(&mut self, hard_state: &HardState, entries: &[Entry]) -> io::Result<()> {
@@ -111,7 +119,8 @@ impl LogWriter {
     }
 
     /// Makes all buffered appends durable and readable, atomically. That takes one `fdatasync`,
-    /// unless they exceed a slot or fill the segment. After a failure, every later call fails.
+    /// unless they are [too large to copy](Self::set_max_copy_bytes) or fill the segment. After a
+    /// failure, every later call fails.
     pub fn sync(&mut self) -> io::Result<()> {
         self.failure.run_guarded(|| self.batch.commit())
     }
@@ -159,7 +168,8 @@ impl Batch {
 
     fn write_with_copy(&mut self) -> io::Result<()> {
         self.write_stream()?;
-        if !self.slots.can_hold(&self.tail) {
+        let batch_bytes = self.tail.get_end_offset() - self.tail.durable_offset;
+        if batch_bytes > self.max_copy_bytes || !self.slots.can_hold(&self.tail) {
             self.segment.file.sync()?;
             self.tail.mark_durable();
         }

@@ -1,5 +1,6 @@
 //! Seeded crash, corruption and concurrency tests against simple models.
 
+mod batch_sizes;
 mod derived;
 mod destroyed_sectors;
 mod disk;
