@@ -1,13 +1,15 @@
 //! The actors that write the log.
 
-use std::convert::Infallible;
+mod preallocation;
+
 use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::WriteBatch;
-use zledger_storage::{LogWriter, Preallocator};
-use zledger_types::{LinkMode, ProtocolVersion};
+use zledger_storage::LogWriter;
+use zledger_types::ProtocolVersion;
 
+pub use self::preallocation::Preallocation;
 use crate::context::Context;
 use crate::message::find_entry_version;
 use crate::{Actor, ConsensusInput, Ports};
@@ -16,11 +18,6 @@ use crate::{Actor, ConsensusInput, Ports};
 const MIN_COPY_LIMIT_BYTES: u64 = 24 << 10;
 /// The write bandwidth that is assumed of a device with slow syncs: 128 MB/s.
 const COPIED_BYTES_PER_US: u64 = 128;
-const PREALLOCATION_INTERVAL_US: u64 = 50_000;
-/// A delivered hold without a reference, with its share of the outcomes and the framing.
-const LOG_BYTES_PER_HOLD: u64 = 36;
-/// A start reads the unused segments, so this bounds its time.
-const MAX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Makes write batches durable. All batches that queue up during one sync share the next.
 pub struct LogActor {
@@ -92,47 +89,6 @@ impl CopyLimit {
         let min_sync_us = self.min_sync_us.unwrap_or(duration_us).min(duration_us);
         self.min_sync_us = Some(min_sync_us);
         (min_sync_us * COPIED_BYTES_PER_US).max(MIN_COPY_LIMIT_BYTES)
-    }
-}
-
-/// Prepares log segments ahead of [`LogActor`].
-pub struct Preallocation {
-    context: Arc<Context>,
-    preallocator: Preallocator,
-}
-
-impl Preallocation {
-    pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { preallocator: context.history.log.get_preallocator(), context }
-    }
-
-    /// Returns the log space for the drain that follows an outage, assuming that each peer buffers
-    /// as many holds as this region does. The drain uses that space without replacing it.
-    fn get_reserve_bytes(&self) -> u64 {
-        let view = self.context.history.get_view();
-        if !self.context.settings.reserves_log_space
-            || view.is_reconciling()
-            || self.context.health.is_low_on_space()
-        {
-            return 0;
-        }
-        let autonomous = view.peers.iter().filter(|peer| peer.link.mode == LinkMode::Autonomous);
-        let hold_count: u64 = autonomous.map(|peer| peer.sent_count - peer.resolved_count).sum();
-        (hold_count * LOG_BYTES_PER_HOLD).min(MAX_RESERVE_BYTES)
-    }
-}
-
-impl Actor for Preallocation {
-    type Input = Infallible;
-
-    fn handle(&mut self, input: Infallible, _ports: &impl Ports) -> io::Result<()> {
-        match input {}
-    }
-
-    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let is_more_due = self.preallocator.run_step(self.get_reserve_bytes())?;
-        let delay_us = if is_more_due { 5_000 } else { PREALLOCATION_INTERVAL_US };
-        Ok(Some(ports.now().monotonic_us + delay_us))
     }
 }
 

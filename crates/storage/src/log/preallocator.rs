@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::LogOptions;
 use super::segment::{Segment, SegmentName};
@@ -39,6 +39,8 @@ struct Shared {
     preallocated_segments: Mutex<PreallocatedSegments>,
     /// Bytes that the writer has used of the active segment.
     used_bytes: AtomicU64,
+    appended_bytes: AtomicU64,
+    zeroed_bytes: AtomicU64,
     failure: FailureLatch,
 }
 
@@ -62,22 +64,45 @@ impl Preallocator {
         let preallocated_segments =
             PreallocatedSegments { first_sequence: next_sequence, segments: VecDeque::new() }
                 .into();
-        let (used_bytes, failure) = Default::default();
-        Self {
-            shared: Arc::new(Shared { disk, options, preallocated_segments, used_bytes, failure }),
-        }
+        let (appended_bytes, zeroed_bytes, failure) = Default::default();
+        let shared = Shared {
+            disk,
+            options,
+            preallocated_segments,
+            used_bytes: 0.into(),
+            appended_bytes,
+            zeroed_bytes,
+            failure,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Returns the bytes that the writer has appended since the log was opened.
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.shared.appended_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the bytes that [`Self::run_step`] has filled since the log was opened.
+    pub fn get_zeroed_bytes(&self) -> u64 {
+        self.shared.zeroed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Creates the next segment if it is missing, without filling it. [`Self::run_step`] does so too.
+    pub fn create_next_segment(&self) -> io::Result<()> {
+        self.shared.failure.run_guarded(|| self.lock_segments().map(drop))
     }
 
     /// Writes and syncs at most 256 KiB, to stay a segment and `reserve_bytes` ahead of the writer.
-    /// Returns whether more work is due now.
+    /// The reserve takes at most a quarter of the free space. Returns whether more work is due now.
     ///
     /// Work becomes due as the log grows, so call this every few milliseconds.
     pub fn run_step(&self, reserve_bytes: u64) -> io::Result<bool> {
         self.shared.failure.run_guarded(|| {
-            let mut preallocated_segments = self.shared.preallocated_segments.lock();
-            if preallocated_segments.segments.is_empty() {
-                self.create_segment(&mut preallocated_segments)?;
-            }
+            let reserve_bytes = match reserve_bytes {
+                0 => 0,
+                _ => reserve_bytes.min(self.shared.disk.get_available_bytes()? / 4),
+            };
+            let mut preallocated_segments = self.lock_segments()?;
             if !self.is_step_due(&preallocated_segments, reserve_bytes) {
                 return Ok(false);
             }
@@ -91,6 +116,7 @@ impl Preallocator {
             let last = preallocated_segments.segments.back_mut().expect("a segment was created");
             let end = (last.filled_offset + 1).next_multiple_of(STEP_BYTES).min(last.size);
             last.segment.write_zeros(last.filled_offset..end)?;
+            self.shared.zeroed_bytes.fetch_add(end - last.filled_offset, Ordering::Relaxed);
             last.filled_offset = end;
             let segment = last.segment.clone();
             let is_more_due = self.is_step_due(&preallocated_segments, reserve_bytes);
@@ -100,16 +126,17 @@ impl Preallocator {
         })
     }
 
+    pub(super) fn record_append(&self, byte_count: u64) {
+        self.shared.appended_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
     pub(super) fn record_progress(&self, used_bytes: u64) {
         self.shared.used_bytes.store(used_bytes, Ordering::Relaxed);
     }
 
     /// Returns the next segment, which exists durably.
     pub(super) fn take_segment(&self) -> io::Result<Segment> {
-        let mut preallocated_segments = self.shared.preallocated_segments.lock();
-        if preallocated_segments.segments.is_empty() {
-            self.create_segment(&mut preallocated_segments)?;
-        }
+        let mut preallocated_segments = self.lock_segments()?;
         let sequence = preallocated_segments.first_sequence;
         preallocated_segments.segments.pop_front();
         preallocated_segments.first_sequence += 1;
@@ -117,6 +144,15 @@ impl Preallocator {
         // Linux reports a writeback error once per handle. With a shared handle, a concurrent
         // `run_step` could consume an error that the writer must see.
         Segment::open(&*self.shared.disk, SegmentName { sequence, first_index: None })
+    }
+
+    /// Returns the segments, after creating one if there is none.
+    fn lock_segments(&self) -> io::Result<MutexGuard<'_, PreallocatedSegments>> {
+        let mut preallocated_segments = self.shared.preallocated_segments.lock();
+        if preallocated_segments.segments.is_empty() {
+            self.create_segment(&mut preallocated_segments)?;
+        }
+        Ok(preallocated_segments)
     }
 
     fn is_step_due(

@@ -27,6 +27,9 @@ use crate::error::create_corruption_error;
 
 /// Sectors per read. Small enough to stay in the processor's cache.
 const SCAN_SECTOR_COUNT: u64 = 512;
+/// Further segments after the active one are only sampled, so that a large reserve does not delay a
+/// start. They are used in order, so they have data only if all of these had.
+const MAX_SCANNED_SPARE_COUNT: usize = 2;
 
 pub(super) fn recover_log(
     disk: &dyn Disk,
@@ -113,9 +116,8 @@ fn resume_segment(
     catalog: Catalog,
     start: LogStart,
 ) -> io::Result<(DurableState, WriterState)> {
-    for &name in preallocated_names {
-        let spare = SectorScan::run(Segment::open(disk, name)?)?;
-        if spare.written_length > get_file_length(0) || spare.slots_offset.is_some() {
+    for (position, &name) in preallocated_names.iter().enumerate() {
+        if has_data(Segment::open(disk, name)?, position >= MAX_SCANNED_SPARE_COUNT)? {
             let cause = format!("the seal is missing, but {name} has data");
             return Err(scan.segment.create_corruption_error(replay.end_offset, cause));
         }
@@ -144,6 +146,17 @@ fn resume_segment(
     ))
 }
 
+/// Returns whether the writer has used `segment`. With `is_sampled`, only its start is read. Its
+/// length then shows the slots, which the writer adds before the first append.
+fn has_data(segment: Segment, is_sampled: bool) -> io::Result<bool> {
+    if is_sampled && segment.file.get_length()? > segment.min_length {
+        return Ok(true);
+    }
+    let scan =
+        SectorScan::run_up_to(segment, if is_sampled { SCAN_SECTOR_COUNT } else { u64::MAX })?;
+    Ok(scan.written_length > get_file_length(0) || scan.slots_offset.is_some())
+}
+
 /// What all sectors of a segment say.
 struct SectorScan {
     segment: Segment,
@@ -159,7 +172,12 @@ struct SectorScan {
 
 impl SectorScan {
     fn run(segment: Segment) -> io::Result<Self> {
-        let sector_count = segment.file.get_length()? / SECTOR_SIZE as u64 - 1;
+        Self::run_up_to(segment, u64::MAX)
+    }
+
+    fn run_up_to(segment: Segment, max_sector_count: u64) -> io::Result<Self> {
+        let sector_count =
+            max_sector_count.min(segment.file.get_length()? / SECTOR_SIZE as u64 - 1);
         let (mut stream, mut durable_offset, mut written_length) = (vec![], 0, get_file_length(0));
         let (mut buffer, mut slots_offset) = (Vec::new(), None);
         for first_index in (0..sector_count).step_by(SCAN_SECTOR_COUNT as usize) {

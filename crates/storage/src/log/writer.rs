@@ -150,8 +150,10 @@ impl Batch {
             return Ok(());
         }
         encode_commit(&self.hard_state, &mut self.tail.bytes);
+        let batch_bytes = self.tail.get_end_offset() - self.tail.durable_offset;
+        self.reader.get_preallocator().record_append(batch_bytes);
         if get_file_length(self.tail.get_end_offset()) < self.segment.min_length {
-            self.write_with_copy()?;
+            self.write_with_copy(batch_bytes)?;
             self.publish_entries();
         } else {
             self.seal_segment()?;
@@ -166,9 +168,8 @@ impl Batch {
         self.segment.write_stream(offset, self.tail.get_suffix(align_to_sector(offset)))
     }
 
-    fn write_with_copy(&mut self) -> io::Result<()> {
+    fn write_with_copy(&mut self, batch_bytes: u64) -> io::Result<()> {
         self.write_stream()?;
-        let batch_bytes = self.tail.get_end_offset() - self.tail.durable_offset;
         if batch_bytes > self.max_copy_bytes || !self.slots.can_hold(&self.tail) {
             self.segment.file.sync()?;
             self.tail.mark_durable();

@@ -8,6 +8,7 @@ mod index;
 mod index_summary;
 mod index_upgrade;
 mod log;
+mod log_reserve;
 mod repair;
 mod snapshot;
 mod support;
