@@ -1,11 +1,11 @@
 //! Measures the log, the derived files and the index on a real file system.
 //!
-//! `cargo run --release -p zledger-storage --example storage_benchmark -- sync|read|derived|index`
+//! `cargo run --release -p zledger-storage --example storage_benchmark -- sync|rounds|read|derived|index`
 //!
 //! The files go into `TMPDIR` and take at most 3 GB.
 
 use std::error::Error;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -22,10 +22,13 @@ const READER_COUNT: usize = 8;
 fn main() -> Result<(), Box<dyn Error>> {
     match env::args().nth(1).as_deref() {
         Some("sync") => measure_log_syncs()?,
+        Some("rounds") => measure_rounds()?,
         Some("read") => measure_log_reads()?,
         Some("derived") => measure_record_file()?,
         Some("index") => measure_index()?,
-        other => return Err(format!("{other:?} is not sync, read, derived or index").into()),
+        other => {
+            return Err(format!("{other:?} is not sync, rounds, read, derived or index").into());
+        }
     }
     Ok(())
 }
@@ -146,6 +149,50 @@ fn run_log_writer(
         }
         Ok(latencies)
     })
+}
+
+/// Times the commits of three quorums of four logs in zero-filled segments. Each quorum starts a
+/// round when the previous one is durable on all four.
+fn measure_rounds() -> io::Result<()> {
+    const ROUND_COUNT: u64 = 1500;
+    for (entry_size, max_copy_bytes) in [(400, u64::MAX), (60_000, u64::MAX), (60_000, 24 << 10)] {
+        let (start, quorums) = (Barrier::new(12), [(); 3].map(|()| Barrier::new(4)));
+        let cpu_time_ns = AtomicU64::new(0);
+        let latencies = run_parallel(12, |index| {
+            let (_directory, disk) = create_disk()?;
+            Log::format(&disk)?;
+            let options = LogOptions { initial_segment_bytes: 32 << 20, ..LogOptions::default() };
+            let (mut writer, reader) = Log::open(disk, options)?;
+            writer.set_max_copy_bytes(max_copy_bytes);
+            while reader.get_preallocator().run_step(ROUND_COUNT * entry_size)? {}
+            let payload = vec![1; entry_size as usize].into();
+            let (mut entry, mut latencies) = (Entry { payload, ..Entry::default() }, Vec::new());
+            start.wait();
+            let start_ns = get_thread_time_ns();
+            for _ in 0..ROUND_COUNT {
+                thread::sleep(Duration::from_micros(300));
+                quorums[index as usize / 4].wait();
+                entry.index += 1;
+                writer.append(&HardState::default(), std::slice::from_ref(&entry))?;
+                time_call(&mut latencies, || writer.sync())?;
+            }
+            cpu_time_ns.fetch_add(get_thread_time_ns() - start_ns, Ordering::Relaxed);
+            start.wait();
+            Ok(latencies)
+        })?;
+        let cpu_time = Duration::from_nanos(cpu_time_ns.into_inner() / latencies.len() as u64);
+        let is_copied = entry_size <= max_copy_bytes;
+        print_latencies(
+            &format!("{entry_size} B, copied {is_copied}, CPU {cpu_time:.1?}"),
+            latencies,
+        );
+    }
+    Ok(())
+}
+
+fn get_thread_time_ns() -> u64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 fn measure_log_reads() -> io::Result<()> {
