@@ -28,6 +28,7 @@ mod recovery;
 mod repair;
 mod salvage;
 mod sector;
+mod sector_buffer;
 mod segment;
 mod start;
 mod tail_copy;

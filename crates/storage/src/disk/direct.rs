@@ -19,7 +19,11 @@ const PAGE_SIZE: usize = 4096;
 
 /// A second handle of a file, opened with `O_DIRECT`.
 #[derive(Debug)]
-pub(super) struct DirectWriter(fs::File);
+pub(super) struct DirectWriter {
+    file: fs::File,
+    /// The alignment that the address of written data needs.
+    memory_alignment: usize,
+}
 
 impl DirectWriter {
     /// Returns `None` unless the file system accepts direct writes of single sectors.
@@ -31,7 +35,8 @@ impl DirectWriter {
         // The file may have been renamed since it was opened.
         let path = is_supported.then(|| format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         let flags = OFlags::DIRECT.bits() as i32;
-        fs::OpenOptions::new().write(true).custom_flags(flags).open(path).ok().map(Self)
+        let file = fs::OpenOptions::new().write(true).custom_flags(flags).open(path).ok()?;
+        Some(Self { file, memory_alignment: SECTOR_SIZE.max(status.stx_dio_mem_align as usize) })
     }
 
     /// Writes whole sectors directly. Of other `data`, the partial pages at its ends go through
@@ -49,11 +54,14 @@ impl DirectWriter {
     }
 
     fn write_aligned(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if data.is_empty() || data.as_ptr().addr().is_multiple_of(self.memory_alignment) {
+            return self.file.write_all_at(data, offset);
+        }
         let mut buffer = Vec::<u8>::with_capacity(data.len() + PAGE_SIZE);
         let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_SIZE;
         buffer.resize(start, 0);
         buffer.extend_from_slice(data);
-        self.0.write_all_at(&buffer[start..], offset)
+        self.file.write_all_at(&buffer[start..], offset)
     }
 }
 

@@ -52,46 +52,22 @@ pub fn find_stream_end(file: &[u8]) -> usize {
     last_index.map_or(0, |index| (index + 1) * SECTOR_SIZE)
 }
 
-pub(super) fn encode_sectors(
-    sequence: u64,
-    first_sector_index: u64,
-    durable_offset: u64,
-    stream: &[u8],
-) -> Vec<u8> {
-    let payloads = stream.chunks(PAYLOAD_SIZE).zip(first_sector_index..);
-    let encode = |(data, index): (&[u8], u64)| {
-        encode_sector([sequence, index], durable_offset, data.len(), data)
-    };
-    Vec::from_iter(payloads.map(encode)).into_flattened()
-}
-
-/// Encodes sectors that have no payload, and hold `data` in their padding.
-pub(super) fn encode_padding(
-    sequence: u64,
-    first_sector_index: u64,
-    durable_offset: u64,
-    data: &[u8],
-) -> Vec<u8> {
-    let chunks = data.chunks(PAYLOAD_SIZE).zip(first_sector_index..);
-    let encode = |(data, index)| encode_sector([sequence, index], durable_offset, 0, data);
-    Vec::from_iter(chunks.map(encode)).into_flattened()
-}
-
 /// The first `payload_length` bytes of `data` are the payload, and the others are padding.
-pub(super) fn encode_sector(
+pub(super) fn fill_sector(
+    sector: &mut [u8],
     position: Position,
     durable_offset: u64,
     payload_length: usize,
     data: &[u8],
-) -> [u8; SECTOR_SIZE] {
+) {
     let durable_offset =
         u32::try_from(durable_offset).expect("segment and batch sizes are bounded");
-    let mut sector = [0; SECTOR_SIZE];
     sector[..4].copy_from_slice(&durable_offset.to_le_bytes());
     sector[4..PREFIX_SIZE].copy_from_slice(&(payload_length as u16).to_le_bytes());
-    sector[PREFIX_SIZE..][..data.len()].copy_from_slice(data);
-    store_checksum(position, &mut sector);
-    sector
+    let (used, unused) = sector[PREFIX_SIZE..][..PAYLOAD_SIZE].split_at_mut(data.len());
+    used.copy_from_slice(data);
+    unused.fill(0);
+    store_checksum(position, sector);
 }
 
 pub(super) fn decode_sector(sequence: u64, index: u64, sector: &[u8]) -> Option<Sector<'_>> {

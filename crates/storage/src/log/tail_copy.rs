@@ -20,10 +20,8 @@ use std::ops::Range;
 
 use super::corrupted_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
 use super::patch::Patch;
-use super::sector::{
-    PAYLOAD_SIZE, decode_sector, encode_padding, encode_sector, encode_sectors, get_file_offset,
-    get_sector_index,
-};
+use super::sector::{PAYLOAD_SIZE, decode_sector, fill_sector, get_file_offset, get_sector_index};
+use super::sector_buffer::SectorBuffer;
 use super::segment::{Segment, SegmentName};
 use crate::Disk;
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
@@ -100,6 +98,7 @@ pub(super) struct TailSlots {
     file_offset: u64,
     slot_size: u64,
     older_index: u64,
+    buffer: SectorBuffer,
 }
 
 impl TailSlots {
@@ -110,10 +109,12 @@ impl TailSlots {
         let slot_size = default_size.max(tail.get_copy_size()).next_power_of_two();
         let min_offset = min_offset.max(segment.file.get_length()?);
         let file_offset = (min_offset + slot_size).next_multiple_of(PHYSICAL_SECTOR_SIZE as u64);
-        let slots = Self { file_offset, slot_size, older_index: 0 };
+        let mut slots =
+            Self { file_offset, slot_size, older_index: 0, buffer: SectorBuffer::default() };
         let mut copy = slots.encode_copy(segment, tail);
         copy.resize(slot_size as usize / SECTOR_SIZE * PAYLOAD_SIZE, 0);
-        write_padding(segment, file_offset, tail, &copy.repeat(2))?;
+        slots.encode_padding(segment, file_offset, tail, &copy.repeat(2));
+        segment.file.write_at(file_offset, &slots.buffer)?;
         Ok(slots)
     }
 
@@ -130,7 +131,21 @@ impl TailSlots {
     pub fn write_copy(&mut self, segment: &Segment, tail: &StreamTail) -> io::Result<()> {
         let file_offset = self.file_offset + self.older_index * self.slot_size;
         self.older_index ^= 1;
-        write_padding(segment, file_offset, tail, &self.encode_copy(segment, tail))
+        self.encode_padding(segment, file_offset, tail, &self.encode_copy(segment, tail));
+        segment.file.write_at(file_offset, &self.buffer)
+    }
+
+    /// Fills the buffer with the sectors from `file_offset` on, which hold `data` in their padding.
+    fn encode_padding(
+        &mut self,
+        segment: &Segment,
+        file_offset: u64,
+        tail: &StreamTail,
+        data: &[u8],
+    ) {
+        let position = [segment.sequence, get_index_at(file_offset)];
+        self.buffer.reset(data.len());
+        self.buffer.append_sectors(position, tail.durable_offset, data, false);
     }
 
     fn encode_copy(&self, segment: &Segment, tail: &StreamTail) -> Vec<u8> {
@@ -141,11 +156,6 @@ impl TailSlots {
         store_checksum([segment.sequence, tail.durable_offset], &mut copy);
         copy
     }
-}
-
-fn write_padding(segment: &Segment, offset: u64, tail: &StreamTail, data: &[u8]) -> io::Result<()> {
-    let sectors = encode_padding(segment.sequence, get_index_at(offset), tail.durable_offset, data);
-    segment.file.write_at(offset, &sectors)
 }
 
 /// A complete copy that was read from a slot.
@@ -354,7 +364,8 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Res
     {
         // The copy must not hide that an acknowledged batch may have followed it.
         let length = last_payload.len();
-        let sector = encode_sector([sequence, end_index], LOST_END_OFFSET, length, last_payload);
+        let mut sector = [0; SECTOR_SIZE];
+        fill_sector(&mut sector, [sequence, end_index], LOST_END_OFFSET, length, last_payload);
         restored.set_sector(end_index, &sector);
     }
     let describe_damage =
@@ -399,7 +410,9 @@ fn apply_copy(copy: &StoredCopy, region: &mut Region) -> Option<u64> {
         damage_offset = Some(0);
     }
     let first_index = get_sector_index(start_offset);
-    let sectors = encode_sectors(sequence, first_index, durable_offset, bytes);
+    let mut sectors = SectorBuffer::default();
+    sectors.reset(bytes.len());
+    sectors.append_sectors([sequence, first_index], durable_offset, bytes, true);
     let sectors = sectors.chunks(SECTOR_SIZE).zip(bytes.chunks(PAYLOAD_SIZE));
     for ((sector, payload), index) in sectors.zip(first_index..) {
         let stored_length = region.get_payload_length(index).unwrap_or(0);

@@ -11,6 +11,7 @@ use super::layout::{Layout, Span};
 use super::reader::Tail;
 use super::record::{encode_commit, encode_entry, encode_footer};
 use super::sector::{align_to_sector, get_file_length};
+use super::sector_buffer::SectorBuffer;
 use super::segment::Segment;
 use super::tail_copy::{StreamTail, TailSlots};
 use crate::Disk;
@@ -48,6 +49,7 @@ struct Batch {
     /// The appended records, and the durable bytes that share a physical sector with them.
     tail: StreamTail,
     slots: TailSlots,
+    buffer: SectorBuffer,
     max_copy_bytes: u64,
     /// One for each entry.
     spans: Vec<Span>,
@@ -66,6 +68,7 @@ impl LogWriter {
             segment: state.segment.clone(),
             tail,
             slots,
+            buffer: SectorBuffer::default(),
             max_copy_bytes: u64::MAX,
             spans: Vec::new(),
             last_index: state.layout.last_index,
@@ -163,9 +166,13 @@ impl Batch {
         Ok(())
     }
 
-    fn write_stream(&self) -> io::Result<()> {
+    fn write_stream(&mut self) -> io::Result<()> {
         let offset = self.tail.durable_offset;
-        self.segment.write_stream(offset, self.tail.get_suffix(align_to_sector(offset)))
+        self.segment.write_stream(
+            offset,
+            self.tail.get_suffix(align_to_sector(offset)),
+            &mut self.buffer,
+        )
     }
 
     fn write_with_copy(&mut self, batch_bytes: u64) -> io::Result<()> {
