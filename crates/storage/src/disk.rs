@@ -70,6 +70,12 @@ pub trait File: Send + Sync + Debug {
     /// Writes all of `data` at `offset`, and extends the file if necessary.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
+    /// Like [`Self::write_at`], but ignores [`Self::bypass_cache`]. The next sync then submits all
+    /// such writes together, whereas each direct write waits for the device.
+    fn write_buffered_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_at(offset, data)
+    }
+
     /// Makes the contents and the length durable. After a failure, the unsynced writes may be lost
     /// even if a later call succeeds.
     fn sync(&self) -> io::Result<()>;

@@ -31,6 +31,7 @@ mod sector;
 mod sector_buffer;
 mod segment;
 mod start;
+mod stream_writer;
 mod tail_copy;
 mod unconfirmed;
 mod writer;

@@ -291,6 +291,10 @@ impl File for FileSystemFile {
         self.failure_handler.check_result("write", &self.path, result)
     }
 
+    fn write_buffered_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.failure_handler.check_result("write", &self.path, self.file.write_all_at(data, offset))
+    }
+
     fn bypass_cache(&self) {
         self.bypasses_cache.store(true, Ordering::Relaxed);
         self.disable_read_ahead();

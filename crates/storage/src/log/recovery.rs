@@ -17,8 +17,8 @@ use super::record::{DecodeError, Record, decode_record};
 use super::sector::{
     PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
 };
-use super::sector_buffer::SectorBuffer;
 use super::segment::{Segment, SegmentName};
+use super::stream_writer::{StreamWriter, WriteMode};
 use super::tail_copy::{RestoredTail, StreamTail, TailSlots, get_tail_offset, restore_tail};
 use super::writer::WriterState;
 use super::{LogOptions, LogStart};
@@ -230,8 +230,7 @@ impl SectorScan {
         let slots = TailSlots::create(segment, size, &tail)?;
         segment.file.sync()?;
 
-        let stream = tail.get_suffix(align_to_sector(durable_offset));
-        segment.write_stream(durable_offset, stream, &mut SectorBuffer::default())?;
+        StreamWriter::default().write_tail(segment, &tail, WriteMode::Direct)?;
         let must_fill = length < size || self.slots_offset.is_some_and(|offset| offset < size);
         let zeros_end = if must_fill { size } else { self.written_length.min(size) };
         segment.write_zeros(get_file_length(end_offset)..zeros_end)?;

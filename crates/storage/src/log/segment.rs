@@ -12,7 +12,6 @@ use super::record::{FOOTER_TRAILER_SIZE, Record, decode_record};
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, get_file_length, get_file_offset, get_sector_index,
 };
-use super::sector_buffer::SectorBuffer;
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::format::{Magic, StoredFile, encode_header, get_array};
@@ -105,19 +104,6 @@ impl Segment {
     pub fn rename_as_sealed(&self, disk: &dyn Disk, first_index: u64) -> io::Result<()> {
         let name = SegmentName { sequence: self.sequence, first_index: Some(first_index) };
         disk.rename(self.file.get_name(), &name.to_string())
-    }
-
-    /// Writes `stream`, which starts at the beginning of the sector that holds `durable_offset`.
-    pub fn write_stream(
-        &self,
-        durable_offset: u64,
-        stream: &[u8],
-        buffer: &mut SectorBuffer,
-    ) -> io::Result<()> {
-        let sector_index = get_sector_index(durable_offset);
-        buffer.reset(stream.len());
-        buffer.append_sectors([self.sequence, sector_index], durable_offset, stream, true);
-        self.file.write_at(get_file_offset(sector_index), buffer)
     }
 
     pub fn write_zeros(&self, file_range: Range<u64>) -> io::Result<()> {

@@ -23,6 +23,7 @@ use super::patch::Patch;
 use super::sector::{PAYLOAD_SIZE, decode_sector, fill_sector, get_file_offset, get_sector_index};
 use super::sector_buffer::SectorBuffer;
 use super::segment::{Segment, SegmentName};
+use super::stream_writer::WriteMode;
 use crate::Disk;
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
 use crate::format::{
@@ -128,11 +129,24 @@ impl TailSlots {
     }
 
     /// Writes `tail` to the older slot, without a sync. The other slot must be durable.
-    pub fn write_copy(&mut self, segment: &Segment, tail: &StreamTail) -> io::Result<()> {
+    pub fn write_copy(
+        &mut self,
+        segment: &Segment,
+        tail: &StreamTail,
+        mode: WriteMode,
+    ) -> io::Result<()> {
         let file_offset = self.file_offset + self.older_index * self.slot_size;
         self.older_index ^= 1;
-        self.encode_padding(segment, file_offset, tail, &self.encode_copy(segment, tail));
-        segment.file.write_at(file_offset, &self.buffer)
+        let mut copy = self.encode_copy(segment, tail);
+        if mode == WriteMode::Buffered {
+            let unit = PHYSICAL_SECTOR_SIZE / SECTOR_SIZE * PAYLOAD_SIZE;
+            copy.resize(copy.len().next_multiple_of(unit), 0);
+        }
+        self.encode_padding(segment, file_offset, tail, &copy);
+        match mode {
+            WriteMode::Direct => segment.file.write_at(file_offset, &self.buffer),
+            WriteMode::Buffered => segment.file.write_buffered_at(file_offset, &self.buffer),
+        }
     }
 
     /// Fills the buffer with the sectors from `file_offset` on, which hold `data` in their padding.

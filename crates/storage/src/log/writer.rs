@@ -1,7 +1,7 @@
 //! Appends batches to the log.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
@@ -11,8 +11,8 @@ use super::layout::{Layout, Span};
 use super::reader::Tail;
 use super::record::{encode_commit, encode_entry, encode_footer};
 use super::sector::{align_to_sector, get_file_length};
-use super::sector_buffer::SectorBuffer;
 use super::segment::Segment;
+use super::stream_writer::{StreamWriter, WriteMode};
 use super::tail_copy::{StreamTail, TailSlots};
 use crate::Disk;
 use crate::disk::PHYSICAL_SECTOR_SIZE;
@@ -22,6 +22,9 @@ use crate::error::{FailureLatch, create_input_error};
 const MAX_BATCH_BYTES: usize = 1 << 30;
 /// An upper bound of the stored size of an entry without its context and payload.
 const ENTRY_OVERHEAD: usize = 32;
+/// Up to this size, the sync submits a batch and its copy to the device together. A larger batch
+/// would allocate several pages of the cache. See `journal/direct-writes.md`.
+const MAX_BUFFERED_BATCH_BYTES: u64 = PHYSICAL_SECTOR_SIZE as u64;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// The only writer of a log.
@@ -49,7 +52,7 @@ struct Batch {
     /// The appended records, and the durable bytes that share a physical sector with them.
     tail: StreamTail,
     slots: TailSlots,
-    buffer: SectorBuffer,
+    stream_writer: StreamWriter,
     max_copy_bytes: u64,
     /// One for each entry.
     spans: Vec<Span>,
@@ -68,7 +71,7 @@ impl LogWriter {
             segment: state.segment.clone(),
             tail,
             slots,
-            buffer: SectorBuffer::default(),
+            stream_writer: StreamWriter::default(),
             max_copy_bytes: u64::MAX,
             spans: Vec::new(),
             last_index: state.layout.last_index,
@@ -166,22 +169,15 @@ impl Batch {
         Ok(())
     }
 
-    fn write_stream(&mut self) -> io::Result<()> {
-        let offset = self.tail.durable_offset;
-        self.segment.write_stream(
-            offset,
-            self.tail.get_suffix(align_to_sector(offset)),
-            &mut self.buffer,
-        )
-    }
-
     fn write_with_copy(&mut self, batch_bytes: u64) -> io::Result<()> {
-        self.write_stream()?;
+        let is_small = batch_bytes <= MAX_BUFFERED_BATCH_BYTES;
+        let mode = if is_small { WriteMode::Buffered } else { WriteMode::Direct };
+        self.stream_writer.write_tail(&self.segment, &self.tail, mode)?;
         if batch_bytes > self.max_copy_bytes || !self.slots.can_hold(&self.tail) {
             self.segment.file.sync()?;
             self.tail.mark_durable();
         }
-        self.slots.write_copy(&self.segment, &self.tail)?;
+        self.slots.write_copy(&self.segment, &self.tail, mode)?;
         self.segment.file.sync()?;
         self.tail.mark_durable();
         Ok(())
@@ -208,7 +204,11 @@ impl Batch {
             self.slots = TailSlots::create(&self.segment, length, &self.tail.copy_durable_part())?;
             self.segment.file.sync()?;
         }
-        self.write_stream()?;
+        mem::take(&mut self.stream_writer).write_tail(
+            &self.segment,
+            &self.tail,
+            WriteMode::Direct,
+        )?;
         self.segment.file.sync()?;
         self.segment.file.set_length(length)?;
         self.tail = StreamTail::default();
