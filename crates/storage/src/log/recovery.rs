@@ -227,7 +227,7 @@ impl SectorScan {
         segment.min_length = new_min_length.unwrap_or(segment.min_length);
         let bytes = self.stream[start_offset as usize..end_offset as usize].to_vec();
         let mut tail = StreamTail { start_offset, bytes, durable_offset };
-        let slots = TailSlots::create(segment, size, &tail)?;
+        let slots = TailSlots::create(segment, size, &tail, u64::MAX)?;
         segment.file.sync()?;
 
         StreamWriter::default().write_tail(segment, &tail, WriteMode::Direct)?;

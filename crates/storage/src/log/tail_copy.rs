@@ -103,13 +103,20 @@ pub(super) struct TailSlots {
 }
 
 impl TailSlots {
-    /// Extends the file by two slots that both hold `tail`, without a sync. They leave a slot's
-    /// size free after `min_offset`, so that the batch with the seal seldom reaches them.
-    pub fn create(segment: &Segment, min_offset: u64, tail: &StreamTail) -> io::Result<Self> {
+    /// Extends the file by two slots that both hold `tail`, without a sync. They leave a gap
+    /// after `min_offset`, so that the batch with the seal seldom reaches them. They need not hold a
+    /// batch above `max_copy_bytes`.
+    pub fn create(
+        segment: &Segment,
+        min_offset: u64,
+        tail: &StreamTail,
+        max_copy_bytes: u64,
+    ) -> io::Result<Self> {
         let default_size = (segment.min_length / 64).clamp(MIN_SLOT_SIZE, MAX_DEFAULT_SLOT_SIZE);
-        let slot_size = default_size.max(tail.get_copy_size()).next_power_of_two();
+        let [gap_size, slot_size] = [u64::MAX, max_copy_bytes.saturating_add(MIN_SLOT_SIZE)]
+            .map(|limit| default_size.min(limit).max(tail.get_copy_size()).next_power_of_two());
         let min_offset = min_offset.max(segment.file.get_length()?);
-        let file_offset = (min_offset + slot_size).next_multiple_of(PHYSICAL_SECTOR_SIZE as u64);
+        let file_offset = (min_offset + gap_size).next_multiple_of(PHYSICAL_SECTOR_SIZE as u64);
         let mut slots =
             Self { file_offset, slot_size, older_index: 0, buffer: SectorBuffer::default() };
         let mut copy = slots.encode_copy(segment, tail);

@@ -101,7 +101,8 @@ impl LogWriter {
     }
 
     /// Sets the size above which a batch takes a second sync instead of a second write of its bytes.
-    /// By default that is the size of a slot, which is also the upper limit.
+    /// By default that is the size of a slot, which is also the upper limit. The slots of later
+    /// segments are sized for it, which shortens a change of segment.
     pub fn set_max_copy_bytes(&mut self, max_copy_bytes: u64) {
         self.batch.max_copy_bytes = max_copy_bytes;
     }
@@ -201,7 +202,8 @@ impl Batch {
         self.spans.drain(..).for_each(|span| layout.add_entry(span));
         let length = self.append_seal(&layout);
         if length > self.slots.get_file_offset() {
-            self.slots = TailSlots::create(&self.segment, length, &self.tail.copy_durable_part())?;
+            self.slots =
+                TailSlots::create(&self.segment, length, &self.tail.copy_durable_part(), 0)?;
             self.segment.file.sync()?;
         }
         mem::take(&mut self.stream_writer).write_tail(
@@ -212,7 +214,12 @@ impl Batch {
         self.segment.file.sync()?;
         self.segment.file.set_length(length)?;
         self.tail = StreamTail::default();
-        self.slots = TailSlots::create(&next_segment, next_segment.min_length, &self.tail)?;
+        self.slots = TailSlots::create(
+            &next_segment,
+            next_segment.min_length,
+            &self.tail,
+            self.max_copy_bytes,
+        )?;
         self.segment.file.sync()?;
         next_segment.file.sync()?;
         self.segment.rename_as_sealed(&*self.disk, layout.get_first_index())?;

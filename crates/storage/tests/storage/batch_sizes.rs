@@ -2,11 +2,15 @@
 //! once and confirmed by a second sync.
 
 use std::io;
+use std::sync::Arc;
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{
-    Disk, Fault, Log, LogOptions, LogRepair, LogWriter, MemoryDisk, RepairStep, Salvage,
-    find_stream_end,
+    Disk, Fault, FileSystemDisk, Log, LogOptions, LogRepair, LogWriter, MemoryDisk, RepairStep,
+    Salvage, find_stream_end,
 };
 
 use crate::destroyed_sectors::PHYSICAL_SECTOR_SIZE;
@@ -169,4 +173,48 @@ fn transient_read_error_in_the_last_batch_or_a_slot_loses_nothing() {
             assert_eq!(count_entries(&disk).unwrap(), batch_count, "{label}");
         }
     }
+}
+
+#[test]
+fn slots_of_the_next_segment_fit_the_copy_limit() {
+    let (disk, mut writer) = create_log(0);
+    writer.set_max_copy_bytes(8000);
+    let payload = vec![1; OPTIONS.max_segment_bytes as usize].into();
+    commit_entry(&mut writer, Entry { payload, ..create_entry(0) }).unwrap();
+    let name = disk.list().unwrap().pop().unwrap();
+    let gap_and_slot_bytes = read_file(&disk, &name).len() as u64 - OPTIONS.max_segment_bytes;
+    assert_eq!(gap_and_slot_bytes, (32 << 10) + 2 * (16 << 10));
+
+    let earlier_sync_count = disk.get_sync_count();
+    let entries =
+        [2, 3].map(|index| Entry { index, payload: vec![2; 7900].into(), ..create_entry(0) });
+    entries.iter().for_each(|entry| commit_entry(&mut writer, entry.clone()).unwrap());
+    assert_eq!(disk.get_sync_count() - earlier_sync_count, 2);
+    disk.open(&name).unwrap().write_at(8192, &[0; 8192]).unwrap();
+    let (_, reader) = Log::open(share_disk(&disk), OPTIONS).unwrap();
+    assert_eq!(reader.read_entries(2, 4, u64::MAX).unwrap(), entries);
+}
+
+#[test]
+fn buffered_and_direct_commits_alternate_on_real_files() {
+    // The default temporary directory may be in memory, where no write is direct.
+    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(directory.path()).unwrap());
+    Log::format(&disk).unwrap();
+    let (mut writer, reader) = Log::open(disk.clone(), OPTIONS).unwrap();
+    writer.set_max_copy_bytes(MAX_COPY_BYTES);
+    let (rng, mut entries) = (&mut SmallRng::seed_from_u64(0), Vec::new());
+    for index in 1..=400 {
+        let max_size = *[600, 600, 5000, 30_000].choose(rng).unwrap();
+        let payload = generate_bytes(rng, max_size).into();
+        entries.push(Entry { index, payload, ..create_entry(0) });
+        commit_entry(&mut writer, entries[index as usize - 1].clone()).unwrap();
+        let start = index.saturating_sub(3);
+        let recent_entries = reader.read_entries(start + 1, index + 1, u64::MAX).unwrap();
+        assert!(recent_entries == entries[start as usize..], "entry {index}");
+    }
+    assert!(disk.list().unwrap().len() > 1);
+    let (writer, reader) = Log::open(disk, OPTIONS).unwrap();
+    assert_eq!(writer.get_restored_damage(), None);
+    assert!(reader.read_entries(1, 401, u64::MAX).unwrap() == entries);
 }
