@@ -37,6 +37,24 @@ The log, its zero-filling and the snapshots are written with `O_DIRECT` where `s
 single sectors can be, and buffered elsewhere. Their reads stay buffered, without read-ahead, which
 was 8 MiB on the test machine. The gain was measured by itself only in the probe.
 
+## Small commits
+
+The [copy of the log's end](bug-198-torn-physical-sector.md) made a commit two direct writes, one after the other.
+The probe of [log-store.md](log-store.md#writing-a-slice-once) wrote 1 kB and a copy of 2.5 kB. The p50 and
+p99 of a quorum's round, in us, in three runs:
+
+| Writes before the sync | p50 | p99 | Verdict |
+|---|---|---|---|
+| Direct, serial | 492; 534; 585 | 3,309; 5,408; 5,654 | Before |
+| Direct, in one `io_submit` | 455; 499; 534 | 3,000; 3,883; 4,511 | Less gain, and it needs `unsafe` |
+| Only the slot buffered | -; 567; 585 | -; 4,134; 5,360 | Still serial |
+| **Both buffered** | 381; 442; 468 | 885; 4,251; 4,188 | Chosen, up to 4 KiB. The sync submits both |
+| One write of two copies to a slot, and the stream later | 296; -; - | 1,060; -; - | A truncation of the slots would lose acknowledged batches unnoticed |
+
+A buffered write of part of an uncached page first reads it, so these cover whole pages. The kernel therefore
+counts about 9 kB for a small commit instead of 4. They are the same physical sectors as before. At 8 kB buffering
+still gained 14 to 18%, but took 6 to 8 us more CPU time, and the first probe had found a worse p99 at 12 kB.
+
 ## What failed
 
 - **Direct writes for the id index.** A filter's false positive reads a data page, and a new run's

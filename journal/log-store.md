@@ -60,6 +60,54 @@ Filling at the writer's pace doubles the bytes of a burst, and during a drain th
 
 A region cannot know what its peers buffer, so it assumes the same as its own. If they buffer more, the filling follows the writer again once the reserve is used. The reserve consists of ordinary spare segments, which recovery already checked and removed, so no format changed. It now applies only with `shared_host`: [replay-pacing.md](replay-pacing.md#tuning-for-a-shared-host).
 
+### A budget for the zeros
+
+Once the reserve was used, the filling followed the drain again, and any debt was paid at 50 MB/s on every replica. The probe of the next section, with batches of 60 kB that are written once, two runs:
+
+| Space | p50, us | p99, us |
+|---|---|---|
+| Filled beforehand | 1,063; 1,115 | 5,770; 7,107 |
+| Only allocated | 1,455; 1,497 | 7,556; 7,670 |
+| Filled at the writer's pace | 1,529; 1,759 | 9,047; 10,078 |
+
+So the reserve is worth more than any choice after it, and without one the zeros cost more than they save. With `shared_host`:
+
+- A token bucket gets 1 MB/s, and 3 bytes for each appended byte outside a drain. A drain empties it. Stopping altogether was rejected by reasoning: a drain on a narrow link lasts for weeks, and appends under 1 MB/s. A first version capped the bucket at 4 MiB, which would have lost the tokens of a backlog that grows faster than the steps.
+- The reserve is multiplied by the ratio of the holds that a peer has sent to those that it has received, if that is above 1. A region that buffers nothing still reserves nothing.
+- Its limit is 1 GiB, and a quarter of the free space. The old limit came from the start, which read every spare segment. It now reads two, and of the others the length and the first 256 KiB.
+
+A dedicated host still fills at the writer's pace. With one log on the device, the probe showed no difference between the last two rows.
+
+## Writing a slice once
+
+Since [bug 198](bug-198-torn-physical-sector.md), each batch was also copied to a slot. A drained transfer cost a follower 84 written bytes, of which about 20 were not log.
+
+**One write and one sync cannot keep the guarantee.** A batch with a hole is then the same on disk whether a power loss tore it or it was zeroed after its acknowledgement. The acknowledgement needs either a second copy, or a record that is written after the batch is durable.
+
+A C probe ran three quorums of four logs on one virtual disk, with the variants in alternating windows of 50 to 60 ms, at load averages of 80 to 270. W is a direct write and F a sync. The p50 of a quorum's round, in us, in two runs:
+
+| Batch of 60 kB | p50 | Verdict |
+|---|---|---|
+| W, W of a copy, F | 903; 1,103 | Before |
+| The same, with both writes in one `io_submit` | 875; 1,022 | The device takes one request at a time |
+| **W, F, W of the last physical sector, F** | 746; 937 | Chosen. It is the path of a batch that exceeds a slot, so no format and no recovery changes |
+| The same with `RWF_DSYNC` | -; 924 | No gain without FUA |
+| W, W of the local block, F, and at once W, F for the slice | -; 1,087 | The local block is acknowledged earlier, but the next round starts later |
+| W, W of the local block, F; the next round confirms the slice | 672; 816 | Not built |
+
+The last row was the plan, and is 75 to 120 us faster at the disk. But the slice then commits together with the next round's local block, which then waits for the slice's whole execution. Today that execution overlaps the next commit. A slice of 2,000 transfers executes in 2.5 ms now, and in 150 us at the goal, so local transfers would lose more than the sync saves. It would also need partial acknowledgements in consensus, and a slice that ends at a physical sector: otherwise a power loss in the next round destroys bytes that a slot calls durable and has no copy of. Parity sectors were rejected too, because more holes than parity would count as a tear.
+
+At 24 kB a copy and a second sync took the same time (728 and 727 us). Where a sync takes milliseconds, the copy stays cheaper. So the limit is 128 bytes for each microsecond of the shortest commit since the start, and at least 24 KiB.
+
+The price: later damage to the middle of a large last batch is reported and repaired from peers, like that of any earlier batch, instead of being restored from the slot.
+
+| Change | Gain by itself |
+|---|---|
+| The limit | `drain-cost.toml`, both builds at once: written bytes per transfer from 84 to 64 on a follower, and from 88 to 74 on the leader. Many of its rounds were under the limit. A batch of 60 kB writes 64 kB instead of 125 |
+| Sectors encoded in place, in a reused aligned buffer | `storage_benchmark rounds`, with the change below and both builds at once: 7 to 11% of the CPU time of a 60 kB commit. Before, `memmove` was 14% of the profile, CRC-32 13% and the kernel 62% |
+| Slots of 32 instead of 256 KiB at that limit | The commit that changes segments, in 12 logs at once: from 7.4 and 8.4 ms to 3.9 and 4.0, against 1.3 for any other. A drain has one for each 32 MiB |
+| [Small batches through the page cache](direct-writes.md#small-commits) | A fifth of a small commit's time |
+
 ## Torn or corrupt
 
 These options were compared by reasoning, and only the last was built.
