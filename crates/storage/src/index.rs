@@ -5,6 +5,9 @@
 //! writes full memtables as sorted immutable [runs](run), merges runs of similar size, and records
 //! the current runs in the [manifest](manifest).
 //!
+//! While flushes are postponed, the maintainer turns full memtables into
+//! [compact tables](compact_table) instead. It later writes `merge_fanout` of them as one run.
+//!
 //! A missing entry is not an error, so a valid file of another index would give wrong answers.
 //! The manifest therefore has a fingerprint of each run, and one of all durable entries, which the
 //! caller supplies and must compare with its own data after [`Index::open`].
@@ -14,9 +17,10 @@
 //!
 //! # Invariant
 //!
-//! Each entry is in exactly one memtable or run of the current [`Version`]. A version is replaced
+//! Each entry is in exactly one table or run of the current [`Version`]. A version is replaced
 //! atomically and a lookup uses a single one, so it sees each entry once and takes no lock.
 
+mod compact_table;
 mod corruption;
 mod data_page;
 mod filter_cache;
@@ -53,7 +57,7 @@ use manifest::Manifest;
 use memtable::Memtable;
 use run::Run;
 use summary::Summary;
-use version::{RunSet, Version};
+use version::{RunSet, Table, Version};
 
 /// A key and a value.
 type Pair = (u64, u64);
@@ -81,7 +85,7 @@ impl Lookup {
 }
 
 const PAGE_SIZE: usize = 4096;
-/// [`Index::is_backlogged`] holds from this many pending flushes.
+/// [`Index::is_backlogged`] holds from this many [urgent flushes](Ingest::count_urgent_flushes).
 const BACKLOG_FLUSH_COUNT: usize = 3;
 /// With this many unmerged runs, each of which a lookup probes, a merge is urgent.
 const URGENT_RUN_COUNT: usize = 48;
@@ -89,8 +93,11 @@ const URGENT_RUN_COUNT: usize = 48;
 /// outage and its drain leave many flushed runs. Each costs every lookup a filter probe.
 const BACKLOG_FLUSHED_RUN_FACTOR: usize = 8;
 const BACKLOG_MERGED_RUN_FACTOR: usize = 2;
-/// [`Index::is_full`] holds from this many pending flushes.
+/// [`Index::is_full`] holds from this many urgent flushes.
 const FULL_FLUSH_COUNT: usize = 16;
+/// The flushes of this many compact tables can wait. By default, they take 246 MiB for 14.7 million
+/// pairs.
+const MAX_POSTPONED_TABLE_COUNT: usize = 56;
 
 /// A multimap from `u64` keys to `u64` values. Clones share the index.
 ///
@@ -126,16 +133,19 @@ struct Ingest {
     preallocated_memtable: Option<Memtable>,
     /// Oldest first. One is removed when it is durable.
     pending_flushes: VecDeque<Flush>,
+    are_flushes_postponed: bool,
+    /// The flushes up to this height are never postponed.
+    requested_height: u64,
     /// All entries up to this height were inserted.
     inserted_height: u64,
     durable_height: u64,
     durable_fingerprint: u64,
 }
 
-/// An immutable memtable, and the durable height after it is written.
+/// An immutable table, and the durable height after it is written.
 #[derive(Clone)]
 struct Flush {
-    memtable: Option<Arc<Memtable>>,
+    table: Option<Table>,
     height: u64,
 }
 
@@ -165,7 +175,7 @@ impl Index {
             disk,
             name: name.to_owned(),
             options,
-            version: ArcSwap::from_pointee(Version { memtables: Vec::new(), runs }),
+            version: ArcSwap::from_pointee(Version { tables: Vec::new(), runs }),
             ingest: Mutex::new(ingest),
             jobs: Mutex::new(Jobs::new(manifest.next_run_id)),
             corruption,
@@ -252,9 +262,10 @@ impl Index {
     }
 
     /// Declares that all entries up to `height` were inserted. The durable height reaches it once
-    /// the maintainer has run.
+    /// the maintainer has run, even if flushes are postponed.
     pub fn request_flush(&self, height: u64) {
         let mut ingest = self.shared.ingest.lock();
+        ingest.requested_height = ingest.requested_height.max(height);
         let last_flush = ingest.pending_flushes.back();
         if height > last_flush.map_or(ingest.durable_height, |flush| flush.height) {
             ingest.inserted_height = ingest.inserted_height.max(height);
@@ -262,10 +273,24 @@ impl Index {
         }
     }
 
-    /// Returns whether a flush is pending, or merges or the summary were postponed for too long.
+    /// Sets whether full memtables stay in memory, up to a limit. Their later flushes are not urgent.
+    pub fn set_flushes_postponed(&self, are_postponed: bool) {
+        self.shared.ingest.lock().are_flushes_postponed = are_postponed;
+    }
+
+    /// Returns whether a flush that was postponed is still pending.
+    pub fn has_postponed_flushes(&self) -> bool {
+        self.shared.ingest.lock().count_compact_tables() > 0
+    }
+
+    /// Returns whether a flush is requested, a full memtable waits for the maintainer, or flushes,
+    /// merges or the summary were postponed for too long.
     pub fn has_urgent_work(&self) -> bool {
         let Shared { ingest, version, options, .. } = &*self.shared;
-        let has_flush = !ingest.lock().pending_flushes.is_empty();
+        let has_flush = {
+            let ingest = ingest.lock();
+            ingest.count_urgent_flushes() > 0 || ingest.is_flush_requested()
+        };
         has_flush
             || version.load().runs.list_tiers(options).values().flatten().count()
                 >= URGENT_RUN_COUNT
@@ -276,7 +301,7 @@ impl Index {
     /// bounded only if the caller then stops pacing the maintainer or slows its inserts.
     pub fn is_backlogged(&self) -> bool {
         let Shared { ingest, version, options, .. } = &*self.shared;
-        let flush_count = ingest.lock().pending_flushes.len();
+        let flush_count = ingest.lock().count_urgent_flushes();
         flush_count >= BACKLOG_FLUSH_COUNT
             || version.load().runs.list_tiers(options).into_iter().any(|(tier, runs)| {
                 let factor =
@@ -297,9 +322,9 @@ impl Index {
         self.shared.is_summary_deferred.store(is_deferred, Ordering::Relaxed);
     }
 
-    /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.
+    /// Returns whether the caller must stop inserting until the maintainer has freed a table.
     pub fn is_full(&self) -> bool {
-        self.shared.ingest.lock().pending_flushes.len() >= FULL_FLUSH_COUNT
+        self.shared.ingest.lock().count_urgent_flushes() >= FULL_FLUSH_COUNT
     }
 
     /// Returns corruption that was found in the summary since the last call. Lookups stay exact,
@@ -326,7 +351,7 @@ impl Index {
             let capacity = self.shared.options.memtable_entries.max(pair_count);
             let memtable = Arc::new(preallocated.unwrap_or_else(|| Memtable::new(capacity)));
             let mut version = Version::clone(&self.shared.version.load());
-            version.memtables.push(memtable.clone());
+            version.tables.push(Table::Memtable(memtable.clone()));
             self.shared.version.store(Arc::new(version));
             memtable
         })
@@ -355,8 +380,53 @@ impl Shared {
 
 impl Ingest {
     fn freeze_memtable(&mut self) {
-        let flush = Flush { memtable: self.active_memtable.take(), height: self.inserted_height };
-        self.pending_flushes.push_back(flush);
+        let table = self.active_memtable.take().map(Table::Memtable);
+        self.pending_flushes.push_back(Flush { table, height: self.inserted_height });
+    }
+
+    fn count_compact_tables(&self) -> usize {
+        self.pending_flushes.iter().filter(|flush| flush.is_compact()).count()
+    }
+
+    /// Counts the pending flushes other than those of compact tables within their limit.
+    fn count_urgent_flushes(&self) -> usize {
+        self.pending_flushes.len() - self.count_compact_tables().min(MAX_POSTPONED_TABLE_COUNT)
+    }
+
+    fn is_flush_requested(&self) -> bool {
+        self.durable_height < self.requested_height
+    }
+
+    /// Returns the oldest frozen memtable and its index in `pending_flushes`, if its flush is
+    /// postponed or follows one that was.
+    fn find_memtable_to_compact(&self) -> Option<(usize, Arc<Memtable>)> {
+        if !self.are_flushes_postponed && self.count_compact_tables() == 0 {
+            return None;
+        }
+        self.pending_flushes.iter().enumerate().find_map(|(index, flush)| match &flush.table {
+            Some(Table::Memtable(memtable)) => Some((index, memtable.clone())),
+            _ => None,
+        })
+    }
+
+    /// Returns the flushes that the next run completes: the oldest one, or up to `max_count` of
+    /// compact tables. It is empty if they can wait.
+    fn list_due_flushes(&self, max_count: usize) -> Vec<Flush> {
+        if self.are_flushes_postponed
+            && !self.is_flush_requested()
+            && self.count_compact_tables() <= MAX_POSTPONED_TABLE_COUNT
+        {
+            return Vec::new();
+        }
+        let flushes = self.pending_flushes.iter();
+        let compact_count = flushes.clone().take_while(|flush| flush.is_compact()).count();
+        flushes.take(compact_count.clamp(1, max_count)).cloned().collect()
+    }
+}
+
+impl Flush {
+    fn is_compact(&self) -> bool {
+        matches!(self.table, Some(Table::Compact(_)))
     }
 }
 

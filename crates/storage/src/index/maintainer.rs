@@ -1,4 +1,4 @@
-//! Flushes and merges, in bounded steps.
+//! Compactions of memtables, flushes and merges, in bounded steps.
 //!
 //! Runs are grouped into tiers by size, and `merge_fanout` runs of a tier are merged into one. A
 //! flush preempts every merge, and a merge preempts those of higher tiers, and the summary, so
@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::{fmt, io, mem};
 
+use super::compact_table::CompactTable;
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::merge::Merge;
 use super::run::{Run, RunDescriptor, RunScanner};
 use super::run_writer::RunWriter;
 use super::summary::ShardRewrite;
-use super::version::{RunSet, Version};
+use super::version::{RunSet, Table, Version};
 use super::{Flush, Pair, Shared, compute_fingerprint};
 use crate::format::remove_obsolete_file;
 
@@ -47,8 +48,12 @@ enum Priority {
 
 /// What a job replaces with its output.
 enum Input {
-    /// With the fingerprint of its height.
-    Flush(Flush, u64),
+    /// The oldest pending flushes: one, or several of compact tables.
+    Flush {
+        flushes: Vec<Flush>,
+        height: u64,
+        fingerprint: u64,
+    },
     Runs(Vec<Arc<Run>>),
 }
 
@@ -72,8 +77,8 @@ impl IndexMaintainer {
     }
 
     /// Writes and syncs at most [`step_entries`](super::IndexOptions::step_entries) entries of the
-    /// most urgent job, or about as many bytes of the summary. Returns whether more work remains.
-    /// After a failure, every later call fails.
+    /// most urgent job, or about as many bytes of the summary, or compacts one memtable.
+    /// Returns whether more work is due. After a failure, every later call fails.
     ///
     /// `get_fingerprint` returns a value that identifies all entries up to a height. While their
     /// source is not durable it returns `None`, and the flush of that height waits.
@@ -84,12 +89,16 @@ impl IndexMaintainer {
         let mut jobs = self.shared.jobs.lock();
         self.shared.failure.run_guarded(|| {
             self.preallocate_memtable();
-            match self.select_input(&get_fingerprint)? {
-                Some((priority, input)) => self.step_run(&mut jobs, priority, input)?,
-                None => self.step_summary(&mut jobs)?,
+            if !self.compact_memtable() {
+                match self.select_input(&get_fingerprint)? {
+                    Some((priority, input)) => self.step_run(&mut jobs, priority, input)?,
+                    None => self.step_summary(&mut jobs)?,
+                }
             }
             jobs.retired_runs.retain(|runs| Arc::strong_count(runs) > 1);
-            Ok(self.select_input(&get_fingerprint)?.is_some()
+            let needs_compaction = self.shared.ingest.lock().find_memtable_to_compact().is_some();
+            Ok(needs_compaction
+                || self.select_input(&get_fingerprint)?.is_some()
                 || jobs.rewrite.is_some()
                 || self.select_shard().is_some())
         })
@@ -97,7 +106,27 @@ impl IndexMaintainer {
 
     /// Returns whether the next step merges runs.
     pub fn is_merging(&self) -> bool {
-        self.shared.ingest.lock().pending_flushes.is_empty() && self.select_merge().is_some()
+        self.list_due_flushes().is_empty() && self.select_merge().is_some()
+    }
+
+    fn list_due_flushes(&self) -> Vec<Flush> {
+        self.shared.ingest.lock().list_due_flushes(self.shared.options.merge_fanout)
+    }
+
+    /// Returns whether it replaced a memtable. The caller holds `jobs`, so no flush ends meanwhile.
+    fn compact_memtable(&self) -> bool {
+        let Shared { ingest, version, options, .. } = &*self.shared;
+        let Some((flush_index, memtable)) = ingest.lock().find_memtable_to_compact() else {
+            return false;
+        };
+        let table = Table::Compact(Arc::new(CompactTable::new(&memtable, options)));
+        let mut ingest = ingest.lock();
+        let mut next_version = Version::clone(&version.load());
+        let table_index = count_tables(ingest.pending_flushes.range(..flush_index));
+        next_version.tables[table_index] = table.clone();
+        ingest.pending_flushes[flush_index].table = Some(table);
+        version.store(Arc::new(next_version));
+        true
     }
 
     fn step_run(&self, jobs: &mut Jobs, priority: Priority, input: Input) -> io::Result<()> {
@@ -154,11 +183,11 @@ impl IndexMaintainer {
         &self,
         get_fingerprint: impl Fn(u64) -> io::Result<Option<u64>>,
     ) -> io::Result<Option<(Priority, Input)>> {
-        let flush = self.shared.ingest.lock().pending_flushes.front().cloned();
-        if let Some(flush) = flush
-            && let Some(fingerprint) = get_fingerprint(flush.height)?
+        let flushes = self.list_due_flushes();
+        if let Some(&Flush { height, .. }) = flushes.last()
+            && let Some(fingerprint) = get_fingerprint(height)?
         {
-            return Ok(Some((Priority::Flush, Input::Flush(flush, fingerprint))));
+            return Ok(Some((Priority::Flush, Input::Flush { flushes, height, fingerprint })));
         }
         Ok(self.select_merge())
     }
@@ -173,10 +202,14 @@ impl IndexMaintainer {
 
     fn start_job(&self, jobs: &mut Jobs, input: Input) -> io::Result<Job> {
         let (remaining_count, pairs): (u64, Box<dyn Iterator<Item = _> + Send>) = match &input {
-            Input::Flush(flush, _) => {
-                let pairs =
-                    flush.memtable.as_deref().map_or(vec![], Memtable::collect_sorted_pairs);
-                (pairs.len() as u64, Box::new(pairs.into_iter().map(Ok)))
+            Input::Flush { flushes, .. } => {
+                let tables = flushes.iter().flat_map(|flush| &flush.table);
+                let tables = tables.map(|table| match table {
+                    Table::Memtable(it) => Arc::new(CompactTable::new(it, &self.shared.options)),
+                    Table::Compact(table) => table.clone(),
+                });
+                let (pair_count, pairs) = CompactTable::merge_tables(tables.collect());
+                (pair_count, Box::new(pairs.map(Ok)))
             }
             Input::Runs(runs) => {
                 let merge = Merge::new(runs.iter().cloned().map(RunScanner::new).collect())?;
@@ -199,7 +232,9 @@ impl IndexMaintainer {
     /// Two runs have the same fingerprint only if they have the same pairs.
     fn compute_run_fingerprint(&self, input: &Input) -> u64 {
         let parts = match input {
-            Input::Flush(_, end) => vec![self.shared.ingest.lock().durable_fingerprint, *end],
+            Input::Flush { fingerprint, .. } => {
+                vec![self.shared.ingest.lock().durable_fingerprint, *fingerprint]
+            }
             Input::Runs(runs) => runs.iter().map(|run| run.descriptor.fingerprint).collect(),
         };
         compute_fingerprint(&parts)
@@ -214,7 +249,7 @@ impl IndexMaintainer {
     ) -> io::Result<()> {
         let shared = &*self.shared;
         let (durable_height, fingerprint, merged_runs) = match input {
-            Input::Flush(flush, fingerprint) => (flush.height, *fingerprint, &[][..]),
+            Input::Flush { height, fingerprint, .. } => (*height, *fingerprint, &[][..]),
             Input::Runs(runs) => {
                 let ingest = shared.ingest.lock();
                 (ingest.durable_height, ingest.durable_fingerprint, &runs[..])
@@ -241,14 +276,18 @@ impl IndexMaintainer {
     fn publish_runs(&self, jobs: &mut Jobs, runs: RunSet, input: Option<&Input>) {
         let mut ingest = self.shared.ingest.lock();
         let mut version = Version::clone(&self.shared.version.load());
-        if let Some(Input::Flush(flush, fingerprint)) = input {
-            version.memtables.drain(..usize::from(flush.memtable.is_some()));
-            ingest.pending_flushes.pop_front();
-            (ingest.durable_height, ingest.durable_fingerprint) = (flush.height, *fingerprint);
+        if let Some(Input::Flush { flushes, height, fingerprint }) = input {
+            version.tables.drain(..count_tables(flushes.iter()));
+            ingest.pending_flushes.drain(..flushes.len());
+            (ingest.durable_height, ingest.durable_fingerprint) = (*height, *fingerprint);
         }
         jobs.retired_runs.push(mem::replace(&mut version.runs, Arc::new(runs)));
         self.shared.version.store(Arc::new(version));
     }
+}
+
+fn count_tables<'a>(flushes: impl Iterator<Item = &'a Flush>) -> usize {
+    flushes.filter(|flush| flush.table.is_some()).count()
 }
 
 impl fmt::Debug for IndexMaintainer {

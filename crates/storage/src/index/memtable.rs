@@ -63,13 +63,10 @@ impl Memtable {
         }
     }
 
-    pub fn collect_sorted_pairs(&self) -> Vec<Pair> {
-        let mut pairs: Vec<_> = self.slots[..self.length.load(Ordering::Acquire)]
+    pub fn list_pairs(&self) -> impl Iterator<Item = Pair> {
+        self.slots[..self.length.load(Ordering::Acquire)]
             .iter()
             .map(|slot| (slot.key.load(Ordering::Relaxed), slot.value.load(Ordering::Relaxed)))
-            .collect();
-        pairs.sort_unstable_by_key(|pair| pair.0);
-        pairs
     }
 
     fn get_head(&self, key: u64) -> &AtomicU32 {

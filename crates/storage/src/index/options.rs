@@ -17,7 +17,8 @@ const RESERVE_BYTES_PER_MEMTABLE_ENTRY: u64 = 256;
 /// Tuning parameters of an [`Index`](super::Index). They may change between runs.
 #[derive(Clone, Copy, Debug)]
 pub struct IndexOptions {
-    /// Capacity of a memtable, which takes 32 bytes per entry. Two to five exist at a time.
+    /// Capacity of a memtable, which takes 32 bytes per entry. Two to five exist at a time,
+    /// and up to 56 compact tables of 17.6 bytes per entry while flushes are postponed.
     pub memtable_entries: usize,
     /// Number of runs of similar size that are merged into one, at least 2.
     pub merge_fanout: usize,

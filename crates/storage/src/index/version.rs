@@ -1,10 +1,11 @@
-//! An immutable set of memtables and runs.
+//! An immutable set of tables and runs.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use super::compact_table::CompactTable;
 use super::filter_cache::{FilterCacheBuilder, FilteredRun};
 use super::filter_page::Probe;
 use super::memtable::Memtable;
@@ -18,9 +19,16 @@ const MAX_PREFETCH_COUNT: usize = 128;
 
 #[derive(Clone)]
 pub(super) struct Version {
-    /// Oldest first.
-    pub memtables: Vec<Arc<Memtable>>,
+    /// Oldest first: those of the pending flushes, and then the active memtable.
+    pub tables: Vec<Table>,
     pub runs: Arc<RunSet>,
+}
+
+/// Pairs that are only in memory.
+#[derive(Clone)]
+pub(super) enum Table {
+    Memtable(Arc<Memtable>),
+    Compact(Arc<CompactTable>),
 }
 
 /// All runs. Those that every shard of the summary covers take neither memory nor a file handle.
@@ -70,10 +78,14 @@ impl Version {
     }
 
     fn lookup_key(&self, shared: &Shared, key: u64, lookup: &mut Lookup) -> io::Result<()> {
-        for memtable in &self.memtables {
-            memtable.lookup_key(key, |value| lookup.add_value(value));
-        }
         let (RunSet { filtered, summary, .. }, probe) = (&*self.runs, Probe::new(key));
+        for table in &self.tables {
+            let on_value = |value| lookup.add_value(value);
+            match table {
+                Table::Memtable(memtable) => memtable.lookup_key(key, on_value),
+                Table::Compact(table) => table.lookup_key(key, &probe, on_value),
+            }
+        }
         summary.lookup_key(shared, key, lookup)?;
         let covered_count = summary.shards[summary.find_shard_index(key)].get_run_count();
         (filtered.iter().filter(|run| run.number.is_none_or(|number| number >= covered_count)))

@@ -74,7 +74,12 @@ pub fn create_filled_index(height: u64) -> MemoryDisk {
 }
 
 /// Recovers, drains from an earlier height, and inserts until the disk fails.
-fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -> io::Result<()> {
+fn run_until_failure(
+    disk: &MemoryDisk,
+    durable: &mut u64,
+    postponement_rate: f64,
+    rng: &mut SmallRng,
+) -> io::Result<()> {
     let index = Index::open(share_disk(disk), "ids", SMALL_CACHE_OPTIONS)?;
     assert!(index.get_durable_height() >= *durable);
     *durable = index.get_durable_height();
@@ -86,6 +91,9 @@ fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -
         if rng.random_bool(0.05) {
             index.request_flush(height);
         }
+        if postponement_rate > 0.0 && rng.random_bool(postponement_rate) {
+            index.set_flushes_postponed(rng.random_bool(0.6));
+        }
         if rng.random_bool(0.4) {
             let result = index.get_maintainer().run_step(|height| Ok(Some(height)));
             *durable = index.get_durable_height();
@@ -96,15 +104,83 @@ fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -
 
 #[test]
 fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
+    check_crashes(0.0);
+}
+
+#[test]
+fn crash_keeps_exactly_the_durable_entries_while_flushes_are_postponed_at_random() {
+    check_crashes(0.1);
+}
+
+fn check_crashes(postponement_rate: f64) {
     for seed in 0..40 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (disk, mut durable_height) = (MemoryDisk::new(), 0);
         for _ in 0..12 {
             schedule_failure(&disk, rng, 120);
-            assert_injected(&run_until_failure(&disk, &mut durable_height, rng).unwrap_err());
+            assert_injected(
+                &run_until_failure(&disk, &mut durable_height, postponement_rate, rng).unwrap_err(),
+            );
             crash_randomly(&disk, rng);
         }
     }
+}
+
+/// Returns an index with postponed flushes, whose maintainer got a step whenever one was urgent.
+fn create_postponed_index(disk: &MemoryDisk, last_height: u64) -> Index {
+    let options = IndexOptions { merge_fanout: 8, ..OPTIONS };
+    let index = Index::open(share_disk(disk), "ids", options).unwrap();
+    index.set_flushes_postponed(true);
+    for height in 1..=last_height {
+        index.insert(height, &generate_pairs(height));
+        while index.has_urgent_work() {
+            index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap();
+        }
+    }
+    index
+}
+
+#[test]
+fn postponed_flushes_write_nothing_and_later_share_runs_without_urgency() {
+    let disk = MemoryDisk::new();
+    let index = create_postponed_index(&disk, 200);
+    assert!(!index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap());
+    assert_eq!((index.get_durable_height(), index.count_stored_pairs()), (0, 0));
+    assert!(disk.list().unwrap().is_empty());
+    index.set_flushes_postponed(false);
+    let mut run_count = 0;
+    while index.has_postponed_flushes() {
+        assert!(!index.has_urgent_work() && !index.is_backlogged() && !index.is_full());
+        let durable_height = index.get_durable_height();
+        index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap();
+        run_count += u64::from(index.get_durable_height() > durable_height);
+        check_contents(&index, 200).unwrap();
+    }
+    assert!(index.count_stored_pairs() > run_count * 4 * OPTIONS.memtable_entries as u64);
+    disk.crash(0);
+    let reopened = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    assert!(reopened.get_durable_height() > 190);
+    check_contents(&reopened, reopened.get_durable_height()).unwrap();
+}
+
+#[test]
+fn postponed_flushes_above_the_limit_are_written_oldest_first() {
+    let index = create_postponed_index(&MemoryDisk::new(), 1000);
+    check_contents(&index, 1000).unwrap();
+    let unflushed_count = (index.get_durable_height() + 1..=1000).flat_map(generate_pairs).count();
+    let memtable_count = unflushed_count / OPTIONS.memtable_entries;
+    assert!((40..=64).contains(&memtable_count), "{memtable_count}");
+}
+
+#[test]
+fn requested_flush_is_not_postponed() {
+    let index = create_postponed_index(&MemoryDisk::new(), 200);
+    index.request_flush(100);
+    assert!(index.has_urgent_work());
+    while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {}
+    assert!((100..190).contains(&index.get_durable_height()) && !index.has_urgent_work());
+    flush_index(&index, 200);
+    check_contents(&index, 200).unwrap();
 }
 
 #[test]
@@ -246,6 +322,9 @@ fn check_concurrent_lookups(options: IndexOptions) {
         thread::scope(|inner_scope| {
             inner_scope.spawn(|| {
                 while !writer.is_finished() {
+                    index.set_flushes_postponed(
+                        inserted_height.load(Ordering::Acquire) % 10_000 > 6000,
+                    );
                     index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap();
                 }
             });
