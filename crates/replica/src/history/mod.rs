@@ -44,6 +44,7 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::key_hasher::KeyHasher;
+use self::payments::FoundingBanks;
 use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
@@ -79,6 +80,7 @@ pub(crate) struct History {
     pub preparer: Preparer,
     index_hasher: KeyHasher,
     genesis: Arc<Genesis>,
+    founding_banks: FoundingBanks,
     pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
@@ -102,6 +104,7 @@ impl History {
     ) -> Self {
         let index_hasher = index_hasher.into();
         Self {
+            founding_banks: FoundingBanks::new(&genesis),
             genesis,
             index_recovery: IndexRecovery::new(&index, &index_hasher.get_secret(), view.height),
             log,
@@ -242,9 +245,12 @@ impl History {
         let mut pairs = Vec::with_capacity(block.record.header.events.size as usize);
         block.visit_events(|index, event| {
             let position = pack_position(Position { height: block.height(), index });
-            let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
-            let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
-            pairs.extend(hashes.map(|hash| (hash, position)));
+            if let Some((side, key)) = Side::get_key(&event) {
+                pairs.push((self.hash_key(side, key), position));
+            }
+            if event.get_transfer().is_some_and(|transfer| self.may_have_payment_keys(transfer)) {
+                pairs.extend(self.hash_payment_keys(&event).map(|hash| (hash, position)));
+            }
         });
         pairs
     }

@@ -7,13 +7,35 @@ use std::io;
 
 use zledger_types::service::TransferRecord;
 use zledger_types::{
-    BankId, DebitScope, Event, PaymentKey, PaymentLookup, PaymentRecords, Position, Precondition,
-    ProtocolVersion, RegionId, RequestKey, get_unix_ms,
+    BankId, DebitScope, Event, Genesis, PaymentKey, PaymentLookup, PaymentRecords, Position,
+    Precondition, ProtocolVersion, RegionId, RequestKey, Transfer, get_unix_ms,
 };
 
 use super::{History, HistoryReader, Side, unpack_position};
 
+/// For each bank id up to the highest founding one, whether it is that of a founding bank. Execution
+/// asks for each credit, which is too often for a search in the genesis.
+pub(super) struct FoundingBanks(Vec<bool>);
+
+impl FoundingBanks {
+    pub fn new(genesis: &Genesis) -> Self {
+        let banks = genesis.regions().iter().flat_map(|region| &region.banks);
+        let max_id = banks.map(|bank| bank.0).max().unwrap_or(0);
+        Self((0..=max_id).map(|id| genesis.has_bank(BankId(id))).collect())
+    }
+
+    fn contains(&self, bank: BankId) -> bool {
+        self.0.get(usize::from(bank.0)) == Some(&true)
+    }
+}
+
 impl History {
+    /// Returns `false` only if no event of `transfer` has a secondary key.
+    #[inline]
+    pub(super) fn may_have_payment_keys(&self, transfer: &Transfer) -> bool {
+        transfer.reference.is_some() || !self.founding_banks.contains(transfer.debit_account.bank())
+    }
+
     /// Returns the hashes of the secondary keys of `event`.
     pub(super) fn hash_payment_keys(&self, event: &Event<'_>) -> impl Iterator<Item = u64> {
         self.list_payment_keys(event)
@@ -32,7 +54,7 @@ impl History {
             transfer.list_payment_keys().into_iter().map(|it| (sender, it)).collect();
         let is_received = matches!(event, Event::Decision { .. });
         // Only the founding banks are certain to be in this region's directory.
-        if is_received && !self.genesis.has_bank(sender) {
+        if is_received && !self.founding_banks.contains(sender) {
             keys.push((receiver, PaymentKey::from_unlisted_sender(transfer.id)));
         }
         let is_upgraded = self.genesis.protocol_version() < ProtocolVersion::V4;
