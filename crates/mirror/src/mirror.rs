@@ -219,6 +219,13 @@ impl Mirror {
         }
     }
 
+    /// Limits the part of those writes that large merges take. At 0, none starts.
+    pub fn set_large_merge_rate(&mut self, bytes_per_second: u64) {
+        if let Some(mirror_replica) = &mut self.mirror_replica {
+            mirror_replica.set_large_merge_rate(bytes_per_second);
+        }
+    }
+
     /// Does a bounded step of work. Call after inputs, and about every 10 ms. Disk errors are
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {

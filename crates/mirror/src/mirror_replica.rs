@@ -42,6 +42,8 @@ struct ScanWriter {
 pub struct MirrorReplica {
     store: Store,
     pacer: Pacer,
+    /// Large merges are charged to both pacers.
+    large_merge_pacer: Pacer,
     queue: VecDeque<MirrorReplicaMessage>,
     target: Option<Target>,
     /// Indexed by origin.
@@ -60,6 +62,7 @@ impl MirrorReplica {
             copiers: copiers.collect(),
             store,
             pacer: Pacer::default(),
+            large_merge_pacer: Pacer::default(),
             queue: VecDeque::new(),
             target: None,
             scans: config.genesis.region_ids().map(|_| None).collect(),
@@ -111,7 +114,11 @@ impl MirrorReplica {
         self.pacer.set_rate(bytes_per_second);
     }
 
-    /// Applies queued messages and then merges, as far as the pacer allows.
+    pub fn set_large_merge_rate(&mut self, bytes_per_second: u64) {
+        self.large_merge_pacer.set_rate(bytes_per_second);
+    }
+
+    /// Applies queued messages and then merges, as far as the pacers allow.
     pub fn run_step(
         &mut self,
         now_ms: u64,
@@ -132,7 +139,14 @@ impl MirrorReplica {
         {
             self.apply_message(now_ms, message)?;
         }
-        while self.pacer.has_budget() && self.store.run_merge_step(&mut self.pacer, defer_large)? {}
+        self.large_merge_pacer.refill(now_ms);
+        while self.pacer.has_budget()
+            && self.store.run_merge_step(
+                &mut self.pacer,
+                &mut self.large_merge_pacer,
+                defer_large,
+            )?
+        {}
         for scan in &mut self.scans {
             scan.take_if(|scan| now_ms >= scan.written_at_ms + SCAN_TIMEOUT_MS);
         }

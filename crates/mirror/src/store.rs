@@ -297,8 +297,15 @@ impl Store {
         self.reader.publish(self.contents.clone());
     }
 
-    /// Merges one chunk. Returns `false` if no merge is due.
-    pub fn run_merge_step(&mut self, pacer: &mut Pacer, defer_large: bool) -> io::Result<bool> {
+    /// Merges one chunk. Returns `false` if no merge is due, or the current one is large and
+    /// `large_pacer` has no budget.
+    pub fn run_merge_step(
+        &mut self,
+        pacer: &mut Pacer,
+        large_pacer: &mut Pacer,
+        defer_large: bool,
+    ) -> io::Result<bool> {
+        let defer_large = defer_large || !large_pacer.has_budget();
         if self.merge.is_none() {
             let plan = MergePlan::find_all(&self.contents).find(|p| !(defer_large && p.is_large()));
             let Some(plan) = plan else { return Ok(false) };
@@ -306,8 +313,14 @@ impl Store {
             self.merge = Some(Merge::new(plan, &self.contents, writer));
         }
         if let Some(merge) = &mut self.merge {
+            if merge.plan.is_large() && !large_pacer.has_budget() {
+                return Ok(false);
+            }
             let chunk = merge.cursor.read_chunk();
             pacer.charge(&chunk);
+            if merge.plan.is_large() {
+                large_pacer.charge(&chunk);
+            }
             merge.writer.append(&chunk)?;
         }
         self.discard_corrupted_layers();

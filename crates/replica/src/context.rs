@@ -75,6 +75,8 @@ pub(crate) struct Context {
     pub delta_row_count: AtomicU64,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
+    /// The share of its budget that the mirror may use for large merges. It is low after a drain.
+    pub mirror_merge_percent: AtomicU64,
 }
 
 impl Context {

@@ -281,8 +281,10 @@ impl Executor {
             account_count: self.ledger.account_count() as u64,
             delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
             rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
-            // A snapshot that waits for the comparison would pause the indexes meanwhile.
-            is_draining: view.is_reconciling() || self.context.plans.has_plan_up_to(view.height),
+            // A snapshot that waits for the comparison or the flushes would make them urgent.
+            is_draining: view.is_reconciling()
+                || self.context.plans.has_plan_up_to(view.height)
+                || self.context.history.index.has_postponed_flushes(),
         }
     }
 

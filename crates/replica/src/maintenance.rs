@@ -1,15 +1,19 @@
 //! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
 //! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
 //! A snapshot goes first, since it bounds the time of a restart. The actor also runs the scrub,
-//! which has its own pace.
+//! which has its own pace. Work that can wait yields to a drain, and then follows the [ramp].
+
+mod ramp;
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_storage::{Disk, IndexMaintainer};
+use zledger_types::view::RegionView;
 use zledger_types::{DrainTimer, ProtocolVersion};
 
+use self::ramp::{Priority, Ramp};
 use crate::activity::ActivityMaintainer;
 use crate::archive::{ArchiverActor, is_archive_error};
 use crate::commit_record::store_commit_index;
@@ -71,8 +75,11 @@ pub struct Maintenance {
     next_commit_sync_us: u64,
     scrub: Scrub,
     drain_timer: DrainTimer,
-    /// Whether work that can wait yields to the replay of a backlog.
-    is_draining: bool,
+    ramp: Ramp,
+    /// The end of the current pause of `ramp`, unless the replica is idle.
+    pause_end_us: Option<u64>,
+    /// Whether work that can wait yields to the replay of a backlog, or to a pause of `ramp`.
+    is_deferring: bool,
     stored_commit_index: u64,
     time_record: TimeRecordWriter,
     scrub_pace: ScrubPace,
@@ -96,7 +103,9 @@ impl Maintenance {
         Self {
             scrub: Scrub::new(&*disk, &context.history),
             drain_timer: DrainTimer::new(MAX_DEFERRAL_US),
-            is_draining: false,
+            ramp: Ramp::default(),
+            pause_end_us: None,
+            is_deferring: false,
             stored_commit_index: 0,
             time_record: TimeRecordWriter::default(),
             scrub_pace: ScrubPace::default(),
@@ -119,12 +128,16 @@ impl Maintenance {
         }
     }
 
-    /// Returns the cost in bytes. Merges yield to a drain and to a snapshot.
+    /// Returns the cost in bytes. Flushes and merges yield to a drain, and merges also to a
+    /// snapshot and its prerequisites.
     fn step_id_index(&mut self) -> io::Result<u64> {
         self.step_count += 1;
         let index = &self.context.history.index;
+        index.set_flushes_postponed(self.is_deferring);
         let is_urgent = index.has_urgent_work();
-        if self.is_draining && !is_urgent {
+        let is_merge_deferred =
+            self.has_snapshot_prerequisites() && self.index.is_merging() && !index.is_backlogged();
+        if (self.is_deferring || is_merge_deferred) && !is_urgent {
             return Ok(0);
         }
         if self
@@ -149,26 +162,29 @@ impl Maintenance {
 
     /// Returns the cost in bytes. During a drain, it compares only the plans that a snapshot needs.
     fn step_plan_check(&mut self) -> io::Result<u64> {
-        let max_height = match self.is_draining {
+        let max_height = match self.is_deferring {
             true => self.snapshot.as_ref().map_or(0, PendingSnapshot::height),
             false => u64::MAX,
         };
         self.plan_checker.run_step(&self.context, max_height)
     }
 
-    /// Returns the cost in bytes. The activity index yields to a drain, to a snapshot, and to the
-    /// id index, which execution waits for.
+    /// Returns the cost in bytes. The activity index yields to a drain, to a snapshot and its
+    /// prerequisites, and to the id index, which execution waits for.
     fn step_indexes(&mut self, ports: &impl Ports) -> io::Result<u64> {
+        let cost = self.step_plan_check()? + self.step_id_index()?;
         let Context { history, health, .. } = &*self.context;
-        let is_paused = self.is_draining
+        let is_paused = self.is_deferring
             || self.snapshot.is_some()
+            || self.has_snapshot_prerequisites()
             || history.index.is_backlogged()
             || health.is_low_on_space();
-        let cost = self.step_id_index()?
-            + self.step_plan_check()?
-            + self.activity.run_step(&self.context.history, is_paused)?;
+        let cost = cost + self.activity.run_step(&self.context.history, is_paused)?;
         let root_cost = self.roots.run_step(is_paused, &self.context, ports)?;
-        let is_busy = cost > 0 || self.snapshot.is_some() || self.roots.is_busy();
+        let is_busy = cost > 0
+            || self.pause_end_us.is_some()
+            || self.snapshot.is_some()
+            || self.roots.is_busy();
         self.context.is_maintaining_index.store(is_busy, Ordering::Relaxed);
         Ok(cost + root_cost)
     }
@@ -197,12 +213,36 @@ impl Maintenance {
         let view = self.context.history.get_view();
         let counts =
             view.list_reconciling_peers().map(|it| it.get_replay_cursor(self.context.region()));
-        self.is_draining =
+        let is_draining =
             self.drain_timer.observe_progress(counts.reduce(u64::wrapping_add), now_us);
+        if !is_draining {
+            self.ramp.record_no_drain(now_us, self.get_ramp_rank(&view));
+        } else if view.is_draining_large_backlog(self.context.region()) {
+            self.ramp.record_large_backlog();
+        }
+        let is_idle = self.context.executor.get().is_idle;
+        self.pause_end_us = self.ramp.get_pause_end_us(now_us).filter(|_| !is_idle);
+        let percent = if is_idle { 100 } else { self.ramp.get_percent(now_us, Priority::High) };
+        self.context.mirror_merge_percent.store(percent, Ordering::Relaxed);
+        self.is_deferring = is_draining || self.pause_end_us.is_some();
         // The releases that cannot read such pages refuse the directory from this version on.
         if view.administration.protocol_version >= ProtocolVersion::V3 {
             self.context.history.index.bind_pages();
         }
+    }
+
+    /// Returns the number of members that start their deferred work earlier. The leader is last.
+    fn get_ramp_rank(&self, view: &RegionView) -> u64 {
+        let leader = self.context.get_leader();
+        let get_order = |replica: u8| (Some(replica) == leader, replica);
+        let members = view.membership.get_current().members.keys();
+        members.filter(|&&it| get_order(it) < get_order(self.context.replica())).count() as u64
+    }
+
+    /// Returns whether work is left that the snapshot after a drain waits for.
+    fn has_snapshot_prerequisites(&self) -> bool {
+        self.context.history.index.has_postponed_flushes()
+            || self.context.plans.has_plan_up_to(u64::MAX)
     }
 
     fn record_commit_index(&mut self, ports: &impl Ports) {
@@ -250,7 +290,7 @@ impl Maintenance {
 
     /// Returns the cost in bytes. Unless space is short, it yields to all `other_cost`.
     fn step_discard(&self, other_cost: u64) -> io::Result<u64> {
-        if (other_cost > 0 || self.is_draining) && !self.context.health.is_low_on_space() {
+        if (other_cost > 0 || self.is_deferring) && !self.context.health.is_low_on_space() {
             return Ok(0);
         }
         let files = &self.context.history.files;
@@ -266,7 +306,7 @@ impl Maintenance {
     /// The scrub yields to the replay of a backlog.
     fn step_scrub(&mut self, now_us: u64, has_other_work: bool) -> io::Result<()> {
         let (context, pace) = (&self.context, &mut self.scrub_pace);
-        pace.refill(context, now_us, has_other_work, self.is_draining);
+        pace.refill(context, now_us, has_other_work, self.is_deferring);
         while pace.can_step() {
             match self.scrub.run_step(context, &self.disk)? {
                 Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
@@ -316,8 +356,9 @@ impl Actor for Maintenance {
         self.record_commit_index(ports);
         self.time_record.update_record(&self.context, &*self.disk, ports);
         self.sync_files_if_due(ports)?;
-        let is_paused = self.is_draining && !self.context.health.is_low_on_space();
+        let is_paused = self.is_deferring && !self.context.health.is_low_on_space();
         self.archiver.poll(&self.context, self.scrub.snapshot_height, is_paused, ports);
+        let is_for_snapshot = self.snapshot.is_some() || self.has_snapshot_prerequisites();
         let index_cost = match self.step_indexes(ports) {
             // Derived files are being built again from archived blocks, which may return.
             Err(error) if is_archive_error(&error) => 0,
@@ -327,11 +368,16 @@ impl Actor for Maintenance {
         let cost = cost + self.step_discard(cost)?;
         self.step_scrub(start_us, cost > 0)?;
         let delay_us = match cost {
-            0 => return Ok(Some(start_us + IDLE_INTERVAL_US)),
+            0 => {
+                let wake_time_us = start_us + IDLE_INTERVAL_US;
+                return Ok(Some(self.pause_end_us.map_or(wake_time_us, |it| it.min(wake_time_us))));
+            }
             // Memtables or runs would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
             byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
         };
+        let priority = if is_for_snapshot { Priority::High } else { Priority::Low };
+        self.ramp.charge_step(start_us, delay_us, priority);
         self.spent_until_us = start_us + delay_us;
         Ok(Some(self.spent_until_us))
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
@@ -80,7 +81,10 @@ impl Actor for MirrorActor {
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let now = ports.now();
-        self.mirror.set_write_rate(self.context.get_background_bytes_per_second());
+        let bytes_per_second = self.context.get_background_bytes_per_second();
+        let merge_percent = self.context.mirror_merge_percent.load(Ordering::Relaxed);
+        self.mirror.set_write_rate(bytes_per_second);
+        self.mirror.set_large_merge_rate(bytes_per_second * merge_percent / 100);
         for output in self.mirror.poll_output(now)? {
             match output {
                 MirrorOutput::SendToReplica(replica, payload) => {

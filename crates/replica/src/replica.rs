@@ -164,6 +164,7 @@ impl<P: Ports> Replica<P> {
             delta_row_count: 0.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
+            mirror_merge_percent: 100.into(),
         });
         state_root.inspect(|root| context.history.raise_state_root(root));
         Ok(Self {

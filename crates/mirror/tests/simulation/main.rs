@@ -124,6 +124,26 @@ fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
 }
 
 #[test]
+fn large_merge_follows_its_own_rate_and_delays_no_scan() {
+    let set_merge_rate = |cluster: &mut Cluster, bytes_per_second| {
+        let (mirror, _) = cluster.regions[0].replicas[0].process.as_mut().unwrap();
+        mirror.set_large_merge_rate(bytes_per_second);
+    };
+    let mut cluster = Cluster::new(1, &[100, 400_000, 100]);
+    cluster.run_for(20);
+    set_merge_rate(&mut cluster, 0);
+    cluster.run_until_current(10_000, ALL_REGIONS);
+    for bytes_per_second in [0, 10_000] {
+        set_merge_rate(&mut cluster, bytes_per_second);
+        cluster.run_for(15_000);
+        assert!(cluster.has_background_work() && cluster.verify_read(0, 0, 1, 0));
+    }
+    set_merge_rate(&mut cluster, 100 << 20);
+    cluster.run_until(10_000, |cluster| !cluster.has_background_work());
+    assert!((0..400_000).step_by(137).all(|index| cluster.verify_read(0, 0, 1, index)));
+}
+
+#[test]
 fn changes_too_large_to_push_are_pulled_without_a_scan() {
     let mut cluster = start_loaded_cluster(&[100, 200_000, 100]);
     let (first, scan_count) = (cluster.regions[0].view.readable_checkpoint, count_scans(&cluster));

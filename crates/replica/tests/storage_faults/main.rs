@@ -4,6 +4,7 @@ mod age;
 mod archive;
 mod cancellation_fence;
 mod corruption;
+mod deferred_work;
 mod devices;
 mod foreign_files;
 mod host_record;

@@ -24,13 +24,17 @@ fn create_hold(sequence: u64, payer: u64) -> Transfer {
     Transfer { debit_account: get_account(0, payer), ..transfer }
 }
 
-fn propose_commands(region: &mut Region, commands: impl IntoIterator<Item = Command>) {
+pub fn propose_commands(region: &mut Region, commands: impl IntoIterator<Item = Command>) {
+    send_commands(region, commands);
+    region.run_for(2000);
+}
+
+pub fn send_commands(region: &mut Region, commands: impl IntoIterator<Item = Command>) {
     let leader = region.wait_for_leader();
     let ports = &region.machines[leader].ports;
     for command in commands {
         ports.send(ConsensusInput::create_proposal(ports.leadership.get().unwrap(), command, 1));
     }
-    region.run_for(2000);
 }
 
 /// Returns a region with `count` holds of `RIGHT_PAYER`, which a recorded head decides, and a last

@@ -1,0 +1,87 @@
+//! The work that waits for a drain starts on one replica after another.
+
+use std::sync::Arc;
+
+use zledger_state::{Ledger, MemoryOutbox};
+use zledger_storage::Disk;
+use zledger_types::{Block, CertifiedHead, Command, Control, LinkMode, LinkState, RegionId};
+
+use crate::region::Region;
+use crate::release_plans::{propose_commands, send_commands};
+
+const PEER: RegionId = RegionId(1);
+
+fn create_link_command(mode: LinkMode) -> Command {
+    Command::Control(Control::SetLinkState(PEER, LinkState { mode, ..LinkState::default() }))
+}
+
+fn list_index_files(region: &Region, index: usize) -> Vec<String> {
+    let names = region.machines[index].disk.list().unwrap().into_iter();
+    names.filter(|name| name.starts_with("derived-ids")).collect()
+}
+
+/// Returns a region in the drain of `backlog_count` incoming holds, with several full memtables.
+fn create_draining_region(backlog_count: u64) -> Region {
+    let mut region = Region::create(3, 4);
+    let block = Block { is_signing_point: true, ..Block::default() };
+    let execution =
+        Ledger::new(region.genesis.clone(), PEER).execute(&block, &mut MemoryOutbox::default());
+    let mut head = execution.unwrap().signing_point.unwrap().head;
+    head.channels[0].sent_count = backlog_count;
+    let head = Arc::new(CertifiedHead { head, signatures: Vec::new() });
+    let control = Control::RecordHeads { head, dependencies: Vec::new() };
+    propose_commands(&mut region, [Command::Control(control)]);
+    region.settings.snapshot_interval = 1 << 30;
+    region.kill_all();
+    region.start_all();
+    propose_commands(&mut region, [create_link_command(LinkMode::Reconciling)]);
+    let list_files = |region: &Region| [0, 1, 2].map(|index| list_index_files(region, index));
+    let expected = list_files(&region);
+    region.send_transfers(600);
+    assert_eq!(list_files(&region), expected, "no replica flushes in a drain");
+    region
+}
+
+/// Ends the drain under load. Returns the time until each replica's first flush, the leader's last.
+fn measure_flush_delays_ms(region: &mut Region) -> Vec<u64> {
+    let leader = region.wait_for_leader();
+    let indexes = Vec::from_iter(region.list_indexes().filter(|&it| it != leader).chain([leader]));
+    let files = Vec::from_iter(indexes.iter().map(|&index| list_index_files(region, index)));
+    let (start_ms, mut delays_ms) = (region.get_true_time_ms(), vec![None; indexes.len()]);
+    send_commands(region, [create_link_command(LinkMode::Connected)]);
+    for _ in 0..100 {
+        region.send_transfers(1);
+        region.run_for(100);
+        for (rank, &index) in indexes.iter().enumerate() {
+            if list_index_files(region, index) != files[rank] {
+                delays_ms[rank].get_or_insert(region.get_true_time_ms() - start_ms);
+            }
+        }
+    }
+    delays_ms.into_iter().map(Option::unwrap).collect()
+}
+
+#[test]
+fn flushes_follow_a_large_drain_by_rank_with_the_leader_last() {
+    let mut region = create_draining_region(1_000_000);
+    let delays_ms = measure_flush_delays_ms(&mut region);
+    assert!(delays_ms[0] >= 3000, "{delays_ms:?}");
+    assert!(delays_ms.is_sorted_by(|first, next| first + 1000 < *next), "{delays_ms:?}");
+    region.check_history();
+}
+
+#[test]
+fn flushes_follow_a_small_drain_at_once() {
+    let delays_ms = measure_flush_delays_ms(&mut create_draining_region(1000));
+    assert!(delays_ms.iter().all(|&delay_ms| delay_ms < 1000), "{delays_ms:?}");
+}
+
+#[test]
+fn ids_of_postponed_flushes_survive_a_power_loss() {
+    let mut region = create_draining_region(1_000_000);
+    region.check_resends(0);
+    region.cut_power(0, 0);
+    region.start(0);
+    region.wait_until("the replica is ready", |region| region.is_ready(0));
+    region.check_resends(0);
+}
