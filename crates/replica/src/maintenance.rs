@@ -3,6 +3,7 @@
 //! A snapshot goes first, since it bounds the time of a restart. The actor also runs the scrub,
 //! which has its own pace. Work that can wait yields to a drain, and then follows the [ramp].
 
+mod drain_monitor;
 mod ramp;
 
 use std::io;
@@ -10,9 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_storage::{Disk, IndexMaintainer};
+use zledger_types::ProtocolVersion;
 use zledger_types::view::RegionView;
-use zledger_types::{DrainTimer, ProtocolVersion};
 
+use self::drain_monitor::DrainMonitor;
 use self::ramp::{Priority, Ramp};
 use crate::activity::ActivityMaintainer;
 use crate::archive::{ArchiverActor, is_archive_error};
@@ -26,8 +28,6 @@ use crate::snapshots::PendingSnapshot;
 use crate::state_root::StateRootActor;
 use crate::{Actor, DiskOrigin, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
 
-/// Maintenance resumes when one replay has lasted this long.
-const MAX_DEFERRAL_US: u64 = 600_000_000;
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// The period of the derived files' syncs is at least this multiple of their duration, so that a
 /// slow disk leaves time for the id index, which execution waits for.
@@ -74,7 +74,7 @@ pub struct Maintenance {
     next_file_sync_us: u64,
     next_commit_sync_us: u64,
     scrub: Scrub,
-    drain_timer: DrainTimer,
+    drain_monitor: DrainMonitor,
     ramp: Ramp,
     /// The end of the current pause of `ramp`, unless the replica is idle.
     pause_end_us: Option<u64>,
@@ -102,7 +102,7 @@ impl Maintenance {
         let index = context.history.index.get_maintainer();
         Self {
             scrub: Scrub::new(&*disk, &context.history),
-            drain_timer: DrainTimer::new(MAX_DEFERRAL_US),
+            drain_monitor: DrainMonitor::default(),
             ramp: Ramp::default(),
             pause_end_us: None,
             is_deferring: false,
@@ -211,13 +211,10 @@ impl Maintenance {
 
     fn observe_view(&mut self, now_us: u64) {
         let view = self.context.history.get_view();
-        let counts =
-            view.list_reconciling_peers().map(|it| it.get_replay_cursor(self.context.region()));
-        let is_draining =
-            self.drain_timer.observe_progress(counts.reduce(u64::wrapping_add), now_us);
+        let is_draining = self.drain_monitor.observe_view(&view, now_us);
         if !is_draining {
             self.ramp.record_no_drain(now_us, self.get_ramp_rank(&view));
-        } else if view.is_draining_large_backlog(self.context.region()) {
+        } else if view.list_large_backlog_peers().next().is_some() {
             self.ramp.record_large_backlog();
         }
         let is_idle = self.context.executor.get().is_idle;

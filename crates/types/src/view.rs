@@ -141,6 +141,14 @@ impl RegionView {
     pub fn is_draining_large_backlog(&self, region: RegionId) -> bool {
         self.peers.iter().any(|peer| count_draining(region, peer) >= LARGE_BACKLOG_COUNT)
     }
+
+    /// Returns the peers of those backlogs, and those that send one while this end is autonomous.
+    pub fn list_large_backlog_peers(&self) -> impl Iterator<Item = &PeerView> {
+        let region = self.membership.region;
+        self.peers.iter().filter(move |peer| {
+            count_draining(region, peer).max(peer.count_incoming(region)) >= LARGE_BACKLOG_COUNT
+        })
+    }
 }
 
 /// Counts both directions, because this end can be `Connected` while the peer still drains.

@@ -20,21 +20,25 @@ fn list_index_files(region: &Region, index: usize) -> Vec<String> {
     names.filter(|name| name.starts_with("derived-ids")).collect()
 }
 
+/// Records a head of the peer at `height` that has `sent_count` holds for this region.
+fn create_head_command(region: &Region, height: u64, sent_count: u64) -> Command {
+    let block = Block { is_signing_point: true, ..Block::default() };
+    let mut ledger = Ledger::new(region.genesis.clone(), PEER);
+    let executions = (0..height).map(|_| ledger.execute(&block, &mut MemoryOutbox::default()));
+    let mut head = Vec::from_iter(executions).pop().unwrap().unwrap().signing_point.unwrap().head;
+    head.channels[0].sent_count = sent_count;
+    let head = Arc::new(CertifiedHead { head, signatures: Vec::new() });
+    Command::Control(Control::RecordHeads { head, dependencies: Vec::new() })
+}
+
 /// Returns a region in the drain of `backlog_count` incoming holds, with several full memtables.
 fn create_draining_region(backlog_count: u64) -> Region {
     let mut region = Region::create(3, 4);
-    let block = Block { is_signing_point: true, ..Block::default() };
-    let execution =
-        Ledger::new(region.genesis.clone(), PEER).execute(&block, &mut MemoryOutbox::default());
-    let mut head = execution.unwrap().signing_point.unwrap().head;
-    head.channels[0].sent_count = backlog_count;
-    let head = Arc::new(CertifiedHead { head, signatures: Vec::new() });
-    let control = Control::RecordHeads { head, dependencies: Vec::new() };
-    propose_commands(&mut region, [Command::Control(control)]);
     region.settings.snapshot_interval = 1 << 30;
     region.kill_all();
     region.start_all();
-    propose_commands(&mut region, [create_link_command(LinkMode::Reconciling)]);
+    let head_command = create_head_command(&region, 1, backlog_count);
+    propose_commands(&mut region, [head_command, create_link_command(LinkMode::Reconciling)]);
     let list_files = |region: &Region| [0, 1, 2].map(|index| list_index_files(region, index));
     let expected = list_files(&region);
     region.send_transfers(600);
@@ -48,7 +52,8 @@ fn measure_flush_delays_ms(region: &mut Region) -> Vec<u64> {
     let indexes = Vec::from_iter(region.list_indexes().filter(|&it| it != leader).chain([leader]));
     let files = Vec::from_iter(indexes.iter().map(|&index| list_index_files(region, index)));
     let (start_ms, mut delays_ms) = (region.get_true_time_ms(), vec![None; indexes.len()]);
-    send_commands(region, [create_link_command(LinkMode::Connected)]);
+    let head_command = create_head_command(region, 2, 0);
+    send_commands(region, [head_command, create_link_command(LinkMode::Connected)]);
     for _ in 0..100 {
         region.send_transfers(1);
         region.run_for(100);
