@@ -299,6 +299,13 @@ slow requests, and a window of 5 s allows 50.
 - **Noise that begins with the drain** counts against it, and a new leader inherits the normal p99 but not the noise. It starts at 300,000/s.
 - **The first real run stayed at the floor:** at 500 requests/s it had not seen the 16,000 requests of eight windows. The first windows now close after 1 s and 250 requests.
 
+- **So did the second,** at a ratio of 0.6. The shared machine had been quiet for 22 s, at a p99 of 4 ms, and then had 10 to 30 ms without a drain. The lower quartile
+  keeps the quiet time. The threshold at a low rate is now at least the median p99 of the last 32 windows, which is below the limit in a region that meets it
+  without a drain. A plant that begins to stall 20 s before the heal went from 146 s to 20 s, and to 6 s once the share of slow requests came from those windows too; a second one
+  from 86 to 26 s by the latter. That run's noise began only 5 s before, and would still hold it down.
+- **The price:** the outage's own background work looks like such noise. With stalls that end at the heal, a drain has 1.70 to 1.97. With three stalls of 8 ms a second, which take
+  the outage itself over the limit (calculated), it has 1.91 to 2.42. A cap of 1% on the share did not help there (2.39), and doubled the noisy plants' times.
+
 ### The other limits
 
 - **Credit** starts at 24 MiB instead of 2, and a window is spread over at least 500 ms. So a link starts at 50 MB/s, and the burst of [Credit](#credit) had 125.

@@ -9,6 +9,8 @@ const MIN_PERIOD_COUNT: usize = 20;
 /// Fewer windows may all show the delays of the leader's election.
 const MIN_WINDOW_COUNT: usize = 8;
 const MAX_WINDOW_COUNT: usize = 255;
+/// The windows that show the host's present state.
+const RECENT_WINDOW_COUNT: usize = 32;
 /// A window counts with at most this share of slow requests, so that one overload adds little.
 const MAX_WINDOW_SLOW_SHARE: f64 = 0.02;
 
@@ -31,6 +33,7 @@ impl NormalLatency {
     }
 
     /// Returns the lower quartile of the windows' p99, because background work slowed some of them.
+    /// It is higher if the typical recent p99 would otherwise count as slow without any drain.
     pub fn get_p99_us(&self) -> Option<u64> {
         self.p99_us
     }
@@ -41,7 +44,7 @@ impl NormalLatency {
         self.p99_us.filter(|_| is_new)
     }
 
-    /// Returns the share of requests that the host's own noise makes slow.
+    /// Returns the recent share of requests that the host's own noise makes slow.
     pub fn get_slow_share(&self) -> f64 {
         self.slow_share
     }
@@ -65,7 +68,12 @@ impl NormalLatency {
         }
         if self.windows.len() >= MIN_WINDOW_COUNT {
             let (mut p99s_us, slow_shares): (Vec<_>, Vec<_>) = self.windows.iter().copied().unzip();
-            (self.p99_us, self.is_new) = (Some(select_percentile(&mut p99s_us, 25)), true);
+            let recent_index = p99s_us.len().saturating_sub(RECENT_WINDOW_COUNT);
+            let recent_p99_us = select_percentile(&mut p99s_us[recent_index..], 50);
+            let min_p99_us = (recent_p99_us as f64 / slow_ratio) as u64;
+            self.p99_us = Some(select_percentile(&mut p99s_us, 25).max(min_p99_us));
+            self.is_new = true;
+            let slow_shares = &slow_shares[recent_index..];
             self.slow_share = slow_shares.iter().sum::<f64>() / slow_shares.len() as f64;
         }
     }

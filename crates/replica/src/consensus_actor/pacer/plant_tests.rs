@@ -26,6 +26,8 @@ struct Plant {
     /// The host's stalls, which do not depend on the drain.
     stalls_per_second: f64,
     stall_us: u64,
+    /// The start and the end of the time with stalls.
+    stall_period_us: (u64, u64),
     /// The factor on commits from the heal on, as with a bare majority.
     drain_slowdown: f64,
     /// The holds and outcomes of each region.
@@ -41,6 +43,7 @@ const SHARED_HOST: Plant = Plant {
     shared_capacity: 5_000_000.0,
     stalls_per_second: 0.0,
     stall_us: 0,
+    stall_period_us: (0, u64::MAX),
     drain_slowdown: 1.0,
     backlog_weight: 13_000_000,
 };
@@ -85,7 +88,9 @@ impl Plant {
         let step_seconds = STEP_US as f64 / 1e6;
         while regions.iter().any(|it| it.backlog_weight > 0) || now_us < BASELINE_US + WINDOW_US {
             now_us += STEP_US;
-            if rng.random_bool(self.stalls_per_second * step_seconds) {
+            if rng.random_bool(self.stalls_per_second * step_seconds)
+                && (self.stall_period_us.0..self.stall_period_us.1).contains(&now_us)
+            {
                 stall_end_us = now_us + self.stall_us;
             }
             while recent_rounds.pop_front_if(|(time_us, _)| *time_us + 5_000 <= now_us).is_some() {}
@@ -110,11 +115,17 @@ impl Plant {
                     now_us + (commit_us * noise + self.delivery_us * weight as f64) as u64;
             }
         }
+        // Stalls that end with the heal are the outage's, and no part of the baseline.
+        let (first_stall_us, last_stall_us) = self.stall_period_us;
+        let baseline_us = if last_stall_us == BASELINE_US { first_stall_us } else { BASELINE_US };
         let times = regions.iter().map(|it| (it.drained_at_us - BASELINE_US) as f64 / 1e6);
         Drain {
             min_seconds: times.clone().fold(f64::MAX, f64::min),
             seconds: times.fold(0.0, f64::max),
-            ratio: regions.iter().map(|it| it.compute_worst_ratio(now_us)).fold(0.0, f64::max),
+            ratio: regions
+                .iter()
+                .map(|it| it.compute_worst_ratio(baseline_us, now_us))
+                .fold(0.0, f64::max),
         }
     }
 
@@ -149,7 +160,7 @@ impl Region {
         weight
     }
 
-    fn compute_worst_ratio(&self, end_us: u64) -> f64 {
+    fn compute_worst_ratio(&self, baseline_us: u64, end_us: u64) -> f64 {
         let compute_p99_us = |start_us: u64, duration_us: u64| {
             let [start, end] = [start_us, start_us + duration_us]
                 .map(|time_us| self.latencies_us.partition_point(|it| it.0 < time_us));
@@ -158,7 +169,7 @@ impl Region {
         };
         let starts_us = (BASELINE_US..=end_us - WINDOW_US).step_by(1_000_000);
         let p99s_us = starts_us.map(|start_us| compute_p99_us(start_us, WINDOW_US));
-        p99s_us.fold(0.0, f64::max) / compute_p99_us(0, BASELINE_US)
+        p99s_us.fold(0.0, f64::max) / compute_p99_us(0, baseline_us)
     }
 }
 
@@ -199,6 +210,29 @@ fn stalls_of_the_host_do_not_keep_the_rate_low() {
     {
         let drain = Plant { stalls_per_second, stall_us, ..FAST_HOST }.measure_drain();
         assert!(drain.seconds < 8.0, "{stalls_per_second}/s of {stall_us} us: {drain:?}");
+    }
+}
+
+#[test]
+fn host_that_was_quiet_only_at_first_does_not_keep_the_rate_low() {
+    for (stalls_per_second, stall_us) in [(3.0, 20_000), (10.0, 12_000)] {
+        let stall_period_us = (BASELINE_US / 2, u64::MAX);
+        let drain =
+            Plant { stalls_per_second, stall_us, stall_period_us, ..FAST_HOST }.measure_drain();
+        assert!(drain.seconds < 30.0, "{stalls_per_second}/s of {stall_us} us: {drain:?}");
+    }
+}
+
+/// The outage's background work takes its p99 close to the limit, and pauses for the drain.
+#[test]
+fn slow_requests_of_the_outage_do_not_let_the_drain_exceed_the_limit() {
+    let (stall_period_us, backlog_weight) = ((BASELINE_US / 2, BASELINE_US), 3_000_000);
+    for shared_capacity in [5_000_000.0, 1_200_000.0] {
+        let plant = Plant { stall_period_us, backlog_weight, shared_capacity, ..SHARED_HOST };
+        for (stalls_per_second, stall_us) in [(1.5, 8_000), (10.0, 4_000)] {
+            let drain = Plant { stalls_per_second, stall_us, ..plant }.measure_drain();
+            assert!(drain.ratio < 2.0, "{stalls_per_second}/s of {stall_us} us: {drain:?}");
+        }
     }
 }
 
