@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use siphasher::sip128::SipHasher13;
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
+use crate::digest::{DigestSum, Message};
 use crate::index::{AccountIndex, RowIndex, prefetch_word};
 use crate::pages::{FrozenPage, Page};
 
@@ -77,10 +77,9 @@ impl Row {
         self.packed = others | u64::from(code) << CURRENCY_BITS;
     }
 
-    /// Replicas compare sums of this value, so it is part of the protocol.
-    fn compute_digest(&self) -> u128 {
-        let words = [self.id.to_bits(), self.available, self.held, self.attributes().into()];
-        SipHasher13::new().hash(words.map(u64::to_le_bytes).as_flattened()).as_u128()
+    /// Replicas compare sums of its digest, so it is part of the protocol.
+    fn to_message(self) -> Message {
+        [self.id.to_bits(), self.available, self.held, self.attributes().into()]
     }
 
     pub fn to_account(self) -> Account {
@@ -101,8 +100,10 @@ pub(crate) struct Accounts {
     signing_point_height: u64,
     /// The rows whose stamp is above `signing_point_height`.
     changed: Vec<RowIndex>,
-    /// The wrapping sum of the digests of all rows but the `changed` ones.
+    /// The wrapping sum of the digests of all rows at the last signing point.
     digest: u128,
+    /// The part of `digest` that belongs to the `changed` rows.
+    outdated_digests: DigestSum,
 }
 
 impl Accounts {
@@ -113,9 +114,12 @@ impl Accounts {
         for run in pages.iter().flat_map(|page| page.chunk_by(|a, b| a.id.bank() == b.id.bank())) {
             bank_row_counts[usize::from(run[0].id.bank().0)] += run.len() as u64;
         }
+        let mut digests = DigestSum::default();
+        pages.iter().flatten().for_each(|row| digests.add_message(row.to_message()));
         Self {
             bank_row_counts,
-            digest: pages.iter().flatten().map(Row::compute_digest).fold(0, u128::wrapping_add),
+            digest: digests.take_sum(),
+            outdated_digests: DigestSum::default(),
             index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
             pages: pages.into_iter().map(Page::Owned).collect(),
             row_count,
@@ -137,12 +141,10 @@ impl Accounts {
         self.index.find(self.index.hash_id(id), |index| self.get(index).id == id)
     }
 
-    /// Loads the slots and then the rows of `ids` into the CPU cache, and returns the first row with
+    /// Loads the slots and then the rows of `ids` into the CPU cache, and returns a row with
     /// each id's fingerprint. The misses of each pass overlap, whereas one lookup takes two in series.
     pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
-        let hashes = ids.map(|id| self.index.hash_id(id));
-        let hashes = Vec::from_iter(hashes.inspect(|&hash| self.index.prefetch_slots(hash)));
-        let rows = Vec::from_iter(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
+        let rows = self.index.find_candidates(ids);
         rows.iter().flatten().for_each(|&index| prefetch_word(&self.get(index).available));
         rows
     }
@@ -166,14 +168,15 @@ impl Accounts {
     }
 
     /// Returns the row for writing, and records that it changed.
-    #[inline]
+    #[inline(always)]
     pub fn modify(&mut self, index: RowIndex) -> &mut Row {
         let position = index.0 as usize;
         let row = self.pages[position / PAGE_SIZE].modify_row(position % PAGE_SIZE);
-        if row.changed_height() <= self.signing_point_height {
-            self.changed.push(index);
-            self.digest = self.digest.wrapping_sub(row.compute_digest());
-        }
+        // With skewed traffic, a branch on `is_first_change` would often be mispredicted.
+        let is_first_change = row.changed_height() <= self.signing_point_height;
+        self.changed.push(index);
+        self.changed.truncate(self.changed.len() - usize::from(!is_first_change));
+        self.outdated_digests.add_message_if(is_first_change, row.to_message());
         row.packed = self.height << ATTRIBUTE_BITS | row.packed & ATTRIBUTE_MASK;
         row
     }
@@ -196,13 +199,16 @@ impl Accounts {
     pub fn add_signing_point(&mut self) -> Vec<Account> {
         self.signing_point_height = self.height;
         let changed = std::mem::take(&mut self.changed);
-        let mut accounts = Vec::with_capacity(changed.len());
+        let (mut accounts, mut digests) = (Vec::with_capacity(changed.len()), DigestSum::default());
         for indexes in changed.chunks(SIGNING_POINT_PREFETCH_COUNT) {
             indexes.iter().for_each(|&index| prefetch_word(&self.get(index).available));
-            let digests = indexes.iter().map(|&index| self.get(index).compute_digest());
-            self.digest = digests.fold(self.digest, u128::wrapping_add);
-            accounts.extend(indexes.iter().map(|&index| self.get(index).to_account()));
+            for row in indexes.iter().map(|&index| self.get(index)) {
+                digests.add_message(row.to_message());
+                accounts.push(row.to_account());
+            }
         }
+        let difference = digests.take_sum().wrapping_sub(self.outdated_digests.take_sum());
+        self.digest = self.digest.wrapping_add(difference);
         accounts
     }
 
@@ -213,8 +219,8 @@ impl Accounts {
 }
 
 impl crate::Ledger {
-    /// Returns a digest of every account's id, balances, currency and status. It covers all
-    /// accounts only after a sealed block.
+    /// Returns a digest of every account's id, balances, currency and status, as of the last
+    /// signing point.
     pub fn get_accounts_digest(&self) -> u128 {
         self.balances.accounts.digest
     }

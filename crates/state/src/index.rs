@@ -14,7 +14,8 @@ use crate::parallel::{choose_thread_count, map_in_parallel};
 /// The index grows one shard at a time, so that a rehash stalls execution only briefly.
 const SHARD_COUNT: usize = 1024;
 const MIN_SHARD_SLOTS: usize = 8;
-const SHORT_PROBE_LENGTH: usize = 3;
+/// The number of slots that a batch lookup compares at once.
+const WINDOW_SIZE: usize = MIN_SHARD_SLOTS;
 const EMPTY: u64 = u64::MAX;
 /// The number of inserts whose cache misses overlap while an index is built.
 const BUILD_BATCH_SIZE: usize = 256;
@@ -59,12 +60,14 @@ impl Shard {
         ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
     }
 
-    /// Starts to load the home slot, and the next cache line if a short probe would reach it.
+    /// Starts to load, and returns, the slots from the home of `hash` on, or else the last ones.
     #[inline]
-    fn prefetch_slots(&self, hash: IdHash) {
-        let home = self.get_home(hash.fingerprint());
-        prefetch_word(&self.slots[home]);
-        prefetch_word(&self.slots[(home + SHORT_PROBE_LENGTH).min(self.slots.len() - 1)]);
+    fn prefetch_window(&self, hash: IdHash) -> &[u64; WINDOW_SIZE] {
+        let start = self.get_home(hash.fingerprint()).min(self.slots.len() - WINDOW_SIZE);
+        let window = self.slots[start..].first_chunk().expect("a shard has MIN_SHARD_SLOTS slots");
+        prefetch_word(&window[0]);
+        prefetch_word(&window[WINDOW_SIZE - 1]);
+        window
     }
 
     /// Returns the position of the first slot from the home on that is empty or `is_match`.
@@ -116,10 +119,23 @@ impl AccountIndex {
         IdHash(self.hasher.hash_one(id.to_bits()))
     }
 
-    /// Starts to load the slots that a lookup of `hash` reads first.
-    #[inline]
-    pub fn prefetch_slots(&self, hash: IdHash) {
-        self.shards[hash.shard_index()].prefetch_slots(hash);
+    /// Returns a row with the fingerprint of each of `ids`. Their cache misses overlap.
+    pub fn find_candidates(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
+        let probes = Vec::from_iter(ids.map(|id| {
+            let hash = self.hash_id(id);
+            (hash, self.shards[hash.shard_index()].prefetch_window(hash))
+        }));
+        let find_candidate = |(hash, window): (IdHash, &[u64; WINDOW_SIZE])| {
+            // The length of a probe is unpredictable, whereas a minimum has no branch. It is a row
+            // index only for a used slot with the fingerprint.
+            let mask = u64::from(hash.fingerprint()) << 32;
+            let minimum = window.iter().fold(EMPTY, |minimum, &slot| minimum.min(slot ^ mask));
+            match minimum < u64::from(u32::MAX) {
+                true => Some(RowIndex(minimum as u32)),
+                false => self.find(hash, |_| true),
+            }
+        };
+        probes.into_iter().map(find_candidate).collect()
     }
 
     /// Returns the first row with the fingerprint of `hash` that `is_match`.
@@ -160,7 +176,7 @@ fn build_shards(
     let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
     let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
         let get_offset = |hash: IdHash| hash.shard_index() - range.start;
-        batch.iter().for_each(|&(hash, _)| shards[get_offset(hash)].prefetch_slots(hash));
+        batch.iter().for_each(|&(hash, _)| _ = shards[get_offset(hash)].prefetch_window(hash));
         batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
     };
     let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);
@@ -190,6 +206,18 @@ mod tests {
         }
         for row in (0..200).map(RowIndex) {
             assert_eq!(index.find(hash, |found| found == row), Some(row));
+        }
+    }
+
+    #[test]
+    fn every_id_has_a_candidate_with_its_fingerprint() {
+        let mut index = AccountIndex::build(0, std::iter::empty());
+        let ids = (0..100_000).map(AccountId::from_bits);
+        (0..).zip(ids.clone()).for_each(|(row, id)| index.insert(index.hash_id(id), RowIndex(row)));
+        let get_fingerprint = |id| index.hash_id(id).fingerprint();
+        for (id, row) in ids.clone().zip(index.find_candidates(ids)) {
+            let candidate = AccountId::from_bits(row.unwrap().0.into());
+            assert_eq!(get_fingerprint(candidate), get_fingerprint(id));
         }
     }
 }

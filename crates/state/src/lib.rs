@@ -14,6 +14,7 @@ mod bank_counters;
 mod bank_report;
 mod channel;
 mod cross_region;
+mod digest;
 mod fingerprint;
 mod index;
 mod ledger;

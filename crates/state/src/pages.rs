@@ -32,6 +32,14 @@ impl Page {
 
     #[inline]
     pub fn modify_row(&mut self, offset: usize) -> &mut Row {
+        match self {
+            Self::Owned(rows) => &mut rows[offset],
+            Self::Shared(..) => self.modify_shared_row(offset),
+        }
+    }
+
+    #[inline(never)]
+    fn modify_shared_row(&mut self, offset: usize) -> &mut Row {
         if let Self::Shared(rows, overlay) = self
             && (Arc::strong_count(rows) == 1 || overlay.len() == MAX_OVERLAY_SIZE)
         {
