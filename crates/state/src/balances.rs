@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_types::{
     AccountAction, AccountId, AccountStatus, Amount, BankId, Currency, MAX_REGION_COUNT,
-    ProtocolVersion, Reason, StatusChange, SupplyChange, Totals, Transfer,
+    ProtocolVersion, Reason, Refusal, StatusChange, SupplyChange, Tally, Totals, Transfer,
 };
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, CURRENCY_CODE_COUNT};
 use crate::index::RowIndex;
 
 /// The most money of one currency that can exist. Twice this still fits in a `u64`.
@@ -21,6 +21,15 @@ pub(crate) struct Balances {
     pub suspended_banks: BTreeSet<BankId>,
     /// Set while a rebuild repeats what has already happened, despite any freeze or suspension.
     pub ignores_restrictions: bool,
+}
+
+/// The decisions on the transfers of one channel batch in one currency.
+pub(crate) struct CreditTallies {
+    pub currency: Currency,
+    pub credited: Tally,
+    pub refused: Tally,
+    /// The currency's [`Totals::available`], including `credited`.
+    available: u64,
 }
 
 impl Balances {
@@ -133,22 +142,48 @@ impl Balances {
         Ok(())
     }
 
-    /// Credits a transfer from another region. `payee` is the row of its credit account.
-    pub fn credit(
+    /// Credits `transfers` from another region in order, except each offset for which `get_refusal`
+    /// has a reason. Returns all refusals, and the tallies of each currency.
+    pub fn credit_all(
         &mut self,
-        payee: Option<RowIndex>,
-        transfer: &Transfer,
+        transfers: &[Transfer],
         time_ms: u64,
-    ) -> Result<(), Reason> {
-        let payee = self.check_payee(payee, transfer, time_ms)?;
-        let totals = self.totals.entry(transfer.currency).or_default();
-        // Only a region that ignores its own supply cap can cause this.
-        if totals.available + transfer.amount.get() > MAX_SUPPLY {
-            return Err(Reason::SupplyCapExceeded);
+        get_refusal: impl Fn(u32) -> Option<Reason>,
+    ) -> (Vec<Refusal>, Vec<CreditTallies>) {
+        let payees = self.accounts.find_all(transfers.iter().map(|it| it.credit_account));
+        let (mut refusals, mut currencies) = (Vec::new(), Vec::new());
+        // One above each currency's index in `currencies`. A search would be mispredicted.
+        let mut numbers = [0_u16; CURRENCY_CODE_COUNT];
+        for ((offset, transfer), payee) in (0..).zip(transfers).zip(payees) {
+            let &Transfer { amount, currency, .. } = transfer;
+            let number = &mut numbers[usize::from(u16::from(currency))];
+            if *number == 0 {
+                let available = self.totals.get(&currency).map_or(0, |totals| totals.available);
+                let (credited, refused) = Default::default();
+                currencies.push(CreditTallies { currency, credited, refused, available });
+                *number = currencies.len() as u16;
+            }
+            let tallies = &mut currencies[usize::from(*number - 1)];
+            let payee =
+                get_refusal(offset).map_or_else(|| self.check_payee(payee, transfer, time_ms), Err);
+            match payee {
+                // Only a region that ignores its own supply cap can exceed `MAX_SUPPLY`.
+                Ok(payee) if tallies.available + amount.get() <= MAX_SUPPLY => {
+                    self.accounts.modify(payee).available += amount.get();
+                    tallies.available += amount.get();
+                    tallies.credited.record(amount);
+                }
+                _ => {
+                    let reason = payee.err().unwrap_or(Reason::SupplyCapExceeded);
+                    refusals.push(Refusal { offset, reason });
+                    tallies.refused.record(amount);
+                }
+            }
         }
-        totals.available += transfer.amount.get();
-        self.accounts.modify(payee).available += transfer.amount.get();
-        Ok(())
+        for tallies in currencies.iter().filter(|tallies| tallies.credited.count > 0) {
+            self.totals.entry(tallies.currency).or_default().available = tallies.available;
+        }
+        (refusals, currencies)
     }
 
     /// Returns the row of the payer, if it holds the amount of `transfer`.
@@ -202,11 +237,14 @@ impl Balances {
         self.check_open(self.accounts.find(id), currency)
     }
 
+    #[inline(always)]
     fn check_open(&self, row: Option<RowIndex>, currency: Currency) -> Result<RowIndex, Reason> {
         let index = row.ok_or(Reason::AccountNotFound)?;
         let row = self.accounts.get(index);
+        if row.attributes() == u16::from(currency) {
+            return Ok(index);
+        }
         match row.status() {
-            AccountStatus::Open if row.attributes() == u16::from(currency) => Ok(index),
             AccountStatus::Open => Err(Reason::CurrencyMismatch),
             AccountStatus::Frozen if self.ignores_restrictions && row.currency() == currency => {
                 Ok(index)

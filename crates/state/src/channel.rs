@@ -5,6 +5,7 @@
 
 mod audit_state;
 mod cancellation;
+mod credit;
 mod invariants;
 mod open_holds;
 mod plan;
@@ -20,8 +21,8 @@ use zledger_types::service::OutgoingCursors;
 use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
     CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, ReleasePlan,
-    Stream, Transfer,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, RegionId, ReleasePlan, Stream,
+    Transfer,
 };
 
 use crate::balances::Balances;
@@ -178,70 +179,6 @@ impl Channel {
             self.close_holds(version, outbox)?;
         }
         Ok(sequence)
-    }
-
-    /// Credits or refuses each transfer of the peer's `channel_batch`. It refuses all below
-    /// `refused_count`.
-    pub fn deliver_holds(
-        &mut self,
-        channel_batch: &HoldBatch,
-        (time_ms, refused_count): (u64, u64),
-        balances: &mut Balances,
-        outbox: &mut impl Outbox,
-    ) -> io::Result<CommandResult> {
-        let abandoned_count = refused_count.saturating_sub(channel_batch.first_sequence);
-        let get_refusal = |offset: u32| {
-            let cancellation =
-                channel_batch.mask.as_ref().and_then(|it| it.get_reason(offset.into()));
-            cancellation.or((u64::from(offset) < abandoned_count).then_some(Reason::ChannelStopped))
-        };
-        self.decide_holds(channel_batch, time_ms, get_refusal, balances, outbox)
-    }
-
-    /// Like [`Self::deliver_holds`]. It refuses each offset for which `get_refusal` has a reason.
-    #[inline]
-    pub fn decide_holds(
-        &mut self,
-        channel_batch: &HoldBatch,
-        time_ms: u64,
-        get_refusal: impl Fn(u32) -> Option<Reason>,
-        balances: &mut Balances,
-        outbox: &mut impl Outbox,
-    ) -> io::Result<CommandResult> {
-        let is_next = channel_batch.first_sequence == self.view.decided_count
-            && self.is_covered(
-                |peer| peer.sent_count,
-                channel_batch.first_sequence,
-                channel_batch.transfers.len(),
-            )
-            && channel_batch.is_valid(self.peer, self.region);
-        if !is_next {
-            return Ok(CommandResult::Ignored);
-        }
-        let payees = balances
-            .accounts
-            .find_all(channel_batch.transfers.iter().map(|transfer| transfer.credit_account));
-        let mut refusals = Vec::new();
-        for ((offset, transfer), payee) in (0..).zip(&channel_batch.transfers).zip(payees) {
-            let flows = self.flows.entry(transfer.currency).or_default();
-            match get_refusal(offset).map_or_else(|| balances.credit(payee, transfer, time_ms), Err)
-            {
-                Ok(()) => flows.credited.record(transfer.amount),
-                Err(reason) => {
-                    flows.refused.record(transfer.amount);
-                    refusals.push(Refusal { offset, reason });
-                    let offset = self.open_outcomes.count;
-                    self.open_outcomes.refusals.push(Refusal { offset, reason });
-                }
-            }
-            self.view.decided_count += 1;
-            self.open_outcomes.count += 1;
-            if self.open_outcomes.count as usize == MAX_CHANNEL_BATCH_SIZE {
-                self.close_outcomes(outbox)?;
-            }
-        }
-        self.view.delivered_hold_batches += 1;
-        Ok(CommandResult::Decided(refusals))
     }
 
     /// Releases or refunds each hold that the peer's `channel_batch` decides, unless it was
