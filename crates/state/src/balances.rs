@@ -150,26 +150,11 @@ impl Balances {
         time_ms: u64,
         get_refusal: impl Fn(u32) -> Option<Reason>,
     ) -> (Vec<Refusal>, Vec<CreditTallies>) {
-        let (mut table, mut ids) =
-            ([0_u16; 2048], Vec::<AccountId>::with_capacity(transfers.len()));
-        let payees = Vec::from_iter(transfers.iter().map(|it| {
-            let mut home =
-                (it.credit_account.to_bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 53) as usize;
-            while table[home] != 0 && ids[usize::from(table[home] - 1)] != it.credit_account {
-                home = (home + 1) % 2048;
-            }
-            if table[home] == 0 {
-                ids.push(it.credit_account);
-                table[home] = ids.len() as u16;
-            }
-            usize::from(table[home] - 1)
-        }));
-        let rows = self.accounts.find_all(ids.iter().copied());
-        let mut sums = vec![0; rows.len()];
+        let payees = self.accounts.find_all(transfers.iter().map(|it| it.credit_account));
         let (mut refusals, mut currencies) = (Vec::new(), Vec::new());
         // One above each currency's index in `currencies`. A search would be mispredicted.
         let mut numbers = [0_u16; CURRENCY_CODE_COUNT];
-        for ((offset, transfer), slot) in (0..).zip(transfers).zip(payees) {
+        for ((offset, transfer), payee) in (0..).zip(transfers).zip(payees) {
             let &Transfer { amount, currency, .. } = transfer;
             let number = &mut numbers[usize::from(u16::from(currency))];
             if *number == 0 {
@@ -179,12 +164,12 @@ impl Balances {
                 *number = currencies.len() as u16;
             }
             let tallies = &mut currencies[usize::from(*number - 1)];
-            let payee = get_refusal(offset)
-                .map_or_else(|| self.check_payee(rows[slot], transfer, time_ms), Err);
+            let payee =
+                get_refusal(offset).map_or_else(|| self.check_payee(payee, transfer, time_ms), Err);
             match payee {
                 // Only a region that ignores its own supply cap can exceed `MAX_SUPPLY`.
-                Ok(_) if tallies.available + amount.get() <= MAX_SUPPLY => {
-                    sums[slot] += amount.get();
+                Ok(payee) if tallies.available + amount.get() <= MAX_SUPPLY => {
+                    self.accounts.modify(payee).available += amount.get();
                     tallies.available += amount.get();
                     tallies.credited.record(amount);
                 }
@@ -194,9 +179,6 @@ impl Balances {
                     tallies.refused.record(amount);
                 }
             }
-        }
-        for (row, sum) in rows.into_iter().zip(sums).filter(|it| it.1 > 0) {
-            self.accounts.modify(row.unwrap()).available += sum;
         }
         for tallies in currencies.iter().filter(|tallies| tallies.credited.count > 0) {
             self.totals.entry(tallies.currency).or_default().available = tallies.available;
