@@ -10,7 +10,7 @@ use zledger_types::AccountChanges;
 use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
 
 /// The memory that a buffered delta uses apart from its pages.
-const DELTA_OVERHEAD_BYTES: usize = 128;
+pub const DELTA_OVERHEAD_BYTES: usize = 128;
 /// Leaves room for the envelope in a message of 1 MiB.
 const MAX_DELTA_BYTES: usize = 1_000_000;
 /// Larger changes are unlikely to fit in [`MAX_DELTA_BYTES`], and are not even encoded.

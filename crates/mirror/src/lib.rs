@@ -29,6 +29,7 @@ mod reader;
 mod rebuild;
 mod store;
 mod target;
+mod unencoded;
 
 pub use mirror::{AccountScan, Mirror, MirrorConfig, MirrorOutput};
 pub use reader::{MirrorCursor, MirrorReader};

@@ -21,6 +21,7 @@ use crate::leader::{Context, Leader, Prober, PushReceiver};
 use crate::message::{LinkedDelta, Message, MirrorReplicaMessage, Outbox};
 use crate::mirror_replica::MirrorReplica;
 use crate::store::Store;
+use crate::unencoded::UnencodedChanges;
 
 /// The memory for recent changes, which the regions share equally.
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
@@ -84,6 +85,8 @@ pub struct Mirror {
     /// Indexed by region. Followers fill their own region's too, in case they become the leader.
     /// Those of other regions contain only changes that a checkpoint covers.
     buffers: Vec<ChangeBuffer>,
+    /// Empty on the leader.
+    unencoded: UnencodedChanges,
     push_receivers: BTreeMap<RegionId, PushReceiver>,
     /// The block tree at the last call of [`Self::handle_changes`].
     last_seal: Option<TreeHead>,
@@ -104,6 +107,7 @@ impl Mirror {
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
+            unencoded: UnencodedChanges::new(buffer_bytes),
             push_receivers: config.iter_origins().map(|it| (it, PushReceiver::default())).collect(),
             config,
             disk,
@@ -138,6 +142,9 @@ impl Mirror {
         let is_leader = leader == Some(self.config.replica) && self.has_origins();
         let current = self.leader.take().filter(|leader| leader.term() == term);
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
+        while is_leader && let Some(delta) = self.unencoded.pop_delta() {
+            self.buffers[self.config.region.index()].insert(delta);
+        }
     }
 
     /// Call at every seal, on every replica. `root` is that of the block tree in the seal's head.
@@ -147,6 +154,9 @@ impl Mirror {
         }
         let previous = self.last_seal.replace(TreeHead { size: changes.height, root });
         let since_root = previous.filter(|it| it.size == changes.previous_height).map(|it| it.root);
+        if self.leader.is_none() && self.backlog.poll_should_defer(now.monotonic_ms()) {
+            return self.unencoded.push(changes);
+        }
         // Changes that are too large leave a gap in the buffer, which a scan covers.
         let Some(delta) = Delta::encode(changes) else { return };
         let linked = LinkedDelta { delta, since_root, root };
@@ -230,6 +240,11 @@ impl Mirror {
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
         self.poll_mirror_replica(now.monotonic_ms());
+        if !self.backlog.poll_should_defer(now.monotonic_ms())
+            && let Some(delta) = self.unencoded.pop_delta()
+        {
+            self.buffers[self.config.region.index()].insert(delta);
+        }
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {

@@ -1,6 +1,7 @@
 //! Neither an outage nor a minority's crash gets a remote read refused.
 
 use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::LinkMode;
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT, start_loaded_cluster};
@@ -211,4 +212,25 @@ fn replaced_disks_stop_waiting_for_a_copy_that_no_holder_has() {
     (0..REPLICA_COUNT).for_each(|replica| cluster.replace_disk(0, replica, MemoryDisk::new()));
     assert!(lacks_first_copy(&cluster, 0));
     cluster.run_until(15_000, |it| (0..REPLICA_COUNT).all(|index| !lacks_first_copy(it, index)));
+}
+
+#[test]
+fn new_leader_serves_the_changes_of_a_drain_without_a_scan() {
+    for has_drain_ended in [false, true] {
+        let mut cluster = start_loaded_cluster(&[200; 3]);
+        let (scan_count, region) = (cluster.regions[1].scan_count, &mut cluster.regions[1]);
+        let peer = &mut region.view.peers[0];
+        (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
+        // No other region gets these changes from the first leader.
+        region.is_cut_off = true;
+        run_with_reads(&mut cluster, 3000);
+        if has_drain_ended {
+            cluster.regions[1].view.peers[0].resolved_count = 1_000_000;
+            run_with_reads(&mut cluster, 3000);
+        }
+        cluster.elect_leader(1, 3);
+        cluster.regions[1].is_cut_off = false;
+        cluster.run_until_current(5000, ALL_REGIONS);
+        assert_eq!(cluster.regions[1].scan_count, scan_count);
+    }
 }
