@@ -150,6 +150,53 @@ recomputes, until a later event depends on those balances. The replicas must fin
 So the outbox's reads have moved behind the drain, into the background budget, and are not saved. At 8 MiB/s, the reference's 200 MB delay the next snapshot by about 25 s.
 A snapshot that is overdue during a drain forces the comparison, and its reads, at once.
 
+## Step C: credits, lookups and signing points
+
+`measure_delivery`, an example of `zledger-state`, in a release build: 18 million accounts, three currencies, packed holds, plans, and a signing
+point after 30,720 deliveries. At a load average of 100, one binary's times varied by 60% between simultaneous processes, which hid every gain. So a
+temporary switch changed the variant at each signing point, within one process. Each figure is the median of one run, in ns per transfer, for execution
+plus signing point, without decoding and the events' tree. Only figures of one column and one table are comparable.
+
+| Each row adds to the previous one | Credit, skewed | Release, skewed | Credit, uniform | Release, uniform |
+|---|---|---|---|---|
+| Before, with the library's SipHash called in groups of 32 | 112 + 18 | 88 + 23 | 122 + 40 | 154 + 54 |
+| An inlined SipHash of 32 bytes, which other CPUs run | 111 + 16 | 85 + 20 | 115 + 36 | 136 + 48 |
+| In the lanes of AVX2 | 104 + 11 | 79 + 14 | 109 + 27 | 133 + 29 |
+| In those of AVX-512 | 101 + 10 | 77 + 11 | 104 + 21 | 132 + 24 |
+| Tallies by currency, and outcomes by runs | 79 + 10 | 76 + 11 | 84 + 20 | 126 + 29 |
+| **A lookup takes the minimum of 8 slots, instead of probing** | 74 + 10 | 68 + 11 | 72 + 21 | 119 + 31 |
+| One sum for each distinct payee; reverted | 68 + 9 | 68 + 11 | 77 + 21 | 120 + 30 |
+
+| Another run; execution only | Credit, skewed | Release, skewed | Credit, uniform | Release, uniform |
+|---|---|---|---|---|
+| The bold row above | 50 | 98 | 78 | 116 |
+| `Accounts::modify` inlined | 50 | 96 | 79 | 113 |
+| Without a branch on a row's first change | 43 | 92 | 82 | 114 |
+| **One comparison for an open account** | 40 | 92 | 77 | 116 |
+
+With the reference's skew, a credit and a release together save about 85 ns of 240. The goal of 60 ns each was reached only by credits, in the quieter runs.
+The remaining profile is flat. For both together, in a run that totalled 182 ns before the second table's changes: 24 ns to hash the ids and issue the slots'
+prefetches, 19 to compare slots, 10 to verify ids, 29 in `modify`, 25 for a plan's checks, 24 for a credit's, 16 in the signing point's pass, and 10 for SipHash.
+
+- The commit "Credit one sum for each distinct payee" has the sums, and the next one reverts it.
+- The plan had a second loop for batches near the supply cap. Keeping the supply in each currency's tallies needs none.
+- A cheaper digest from version 4 on, such as XXH3, was not built. It could save at most those 10 ns, needs both sums until the activation, and makes
+  it easier to edit a snapshot without changing its digest. The lanes keep the value, so they also serve version 3 and the loading of a snapshot. They cost two
+  `unsafe` calls, and a test compares them with the library.
+
+### The mirror's deltas
+
+The largest cost of a signing point was on the mirror's thread. A transfer changes 0.87 accounts with the reference's skew, and each takes 57 ns to sort and 29 to encode.
+
+| Option, for 14,000 accounts | Result |
+|---|---|
+| An unstable sort; sorting pairs of id and index | 45 and 51 ns instead of 57. Not kept: coalescing needs the stable sort |
+| Encoding into a slice instead of a `Vec` | 28 ns instead of 29 |
+| Followers drop a drain's changes | Not built. Every change of leader in or soon after a drain would need a scan |
+| **Followers queue them, and encode what remains after the drain, or when they lead** | Chosen. With three regions it takes up to 48 MiB, which covers about as many changes as the buffer of deltas |
+
+The queue holds 1.5 million accounts, and the reference changes about 11 million, so a follower avoids about 85% of this work, by calculation. A shorter drain only postpones it.
+
 ## Options
 
 Only the codecs and the hashing were built. The others were rejected by calculation.
@@ -161,7 +208,7 @@ Only the codecs and the hashing were built. The others were rejected by calculat
 | One event per batch, with an offset in a position | About 15 ns, for the repeated leaves | Every reader of events, every cursor and the API's positions change |
 | One event per outcome batch | 4 ns: at 1% refunds, 256 outcomes are six events already | A second new proof. At 30% refunds it would gain about 80 ns |
 | Plans in each replica's memory | 5 B of 28 | Memory follows the backlog, so it needs a cap, a file and a reload. Cancellations change closed plans. Refunds still come from the leader. It is the next design if the device stays the limit |
-| Sums by payee | Under 5 ns: a repeated payee's row is in the cache | Still to be measured in step C. Sums by payer stay, because distinct payers let a plan be checked before any change |
+| Sums by payee | Under 5 ns: a repeated payee's row is in the cache | Step C measured -5 to +5 ns. Sums by payer stay, because distinct payers let a plan be checked before any change |
 | Plain leaves, with interleaved SHA-256 | No format | It keeps half of the hashing, and needs unsafe code |
 | Plain leaves, with subtree roots from the leader | No public format | The leader must predict every refusal, batches must be aligned, and an opaque subtree could hide any event |
 | Dropping the hash of the columns | About 20 ns | A rewritten block would keep its header, and each reader would have to hash the transfers' tree |
