@@ -104,3 +104,12 @@ Rate-based control stays the default. `bandwidth_mbit = 0` in `server.toml` sele
 
 A live transfer waits for the rest of its direction's drain. [live-lane.md](live-lane.md) compares that
 with a prototype of a second lane.
+
+## With 24 MiB of credit from the start
+
+2 x 1 replicas at a round trip of 250 ms, both builds at the same time on a busy machine, one run each. Both have the quota's pacer.
+
+| Link | 2 MiB at first | 24 MiB |
+|---|---|---|
+| 20 Mbit/s, 61 MB | 17.5 Mbit/s | 17.4 Mbit/s |
+| 10 Mbit/s configured as 1000, 19 MB | 5.5 Mbit/s | 6.9 Mbit/s |
