@@ -18,7 +18,7 @@ use zledger_merkle::hash_leaf;
 
 use crate::encoding::append_encoding;
 use crate::encoding::columns::{
-    ByteString, read_accounts, read_count, read_integers, read_repeats, write_accounts,
+    ByteString, Flags, read_accounts, read_count, read_integers, read_repeats, write_accounts,
     write_integers, write_repeats,
 };
 use crate::encoding::deliveries::{BorrowedOptionalFields, OptionalFields, read_value};
@@ -36,17 +36,20 @@ pub struct PackedHolds {
 }
 
 impl PackedHolds {
+    /// Returns whether `holds` has 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers, and at most that many
+    /// time changes.
+    pub fn can_pack(holds: &HoldBatch) -> bool {
+        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&holds.transfers.len())
+            && holds.time_changes.len() <= MAX_CHANNEL_BATCH_SIZE
+    }
+
     /// Packs `holds`. Each of its decisions has a leaf of its own.
     ///
     /// # Panics
-    /// Unless `holds` has 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers, and at most that many time
-    /// changes.
+    /// Unless [`Self::can_pack`] accepts `holds`.
     pub fn new(holds: HoldBatch) -> Self {
         let counts = (holds.transfers.len(), holds.time_changes.len());
-        assert!(
-            counts.0 > 0 && counts.0.max(counts.1) <= MAX_CHANNEL_BATCH_SIZE,
-            "`holds` has {counts:?} transfers and time changes"
-        );
+        assert!(Self::can_pack(&holds), "`holds` has {counts:?} transfers and time changes");
         Self { columns: write_columns(&holds).into(), holds, transfer_root: None }
     }
 
@@ -141,21 +144,28 @@ fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
     let payers = read_repeats(count, input, read_accounts)?;
     let payees = read_repeats(count, input, read_accounts)?;
     let currencies = read_repeats(count, input, read_currencies)?;
-    let (amounts, flags) = (read_integers(count, input)?, read_integers(count, input)?);
+    let (amounts, flags) = (read_integers(count, input)?, Flags::read(count, input)?);
     let mut transfers = Vec::with_capacity(count);
-    for (index, &id) in ids.iter().enumerate() {
-        let OptionalFields(reference, deadline_ms) =
-            if flags[index] == 0 { OptionalFields(None, None) } else { read_value(input)? };
+    let fields = ids.iter().zip(&payers).zip(&payees).zip(&amounts).zip(&currencies);
+    for ((((&id, &debit_account), &credit_account), &amount), &currency) in fields {
         transfers.push(Transfer {
             id: TransferId(id),
-            debit_account: payers[index],
-            credit_account: payees[index],
-            amount: Amount::new(amounts[index])?,
-            currency: currencies[index],
-            reference,
-            deadline_ms,
+            debit_account,
+            credit_account,
+            amount: Amount::new(amount)?,
+            currency,
+            reference: None,
+            // The undefined payload of `None` would be copied with the id through the stack,
+            // where that load stalls.
+            deadline_ms: Some(0),
         });
     }
+    transfers.iter_mut().for_each(|transfer| transfer.deadline_ms = None);
+    flags.visit_set(|index| {
+        let transfer = transfers.get_mut(index)?;
+        OptionalFields(transfer.reference, transfer.deadline_ms) = read_value(input)?;
+        Some(())
+    })?;
     let holds = HoldBatch { first_sequence, time_ms, transfers, time_changes, mask };
     (count > 0 && input.is_empty()).then_some(holds)
 }

@@ -6,11 +6,14 @@ use foldhash::{HashMap, HashMapExt};
 use serde::{Serialize, Serializer};
 
 use super::append_encoding;
-use super::deliveries::read_value;
+use super::deliveries::{read_value, read_varint};
 use crate::{AccountId, BankId, MAX_CHANNEL_BATCH_SIZE, RegionId};
 
 /// Replaces the bit width in a column of variable-length integers.
 const VARIABLE_WIDTH: u8 = u8::MAX;
+
+/// The size of the longest bit-packed column.
+const MAX_PACKED_BYTES: usize = MAX_CHANNEL_BATCH_SIZE * size_of::<u64>();
 
 /// Serializes like a `[u8]`, with one copy instead of one call for each byte.
 pub(crate) struct ByteString<'a>(pub &'a [u8]);
@@ -59,23 +62,82 @@ pub(crate) fn read_integers(count: usize, input: &mut &[u8]) -> Option<Vec<u64>>
         return Some(Vec::new());
     }
     let (width, base): (u8, u64) = read_value(input)?;
-    if width == VARIABLE_WIDTH {
-        return (0..count).map(|_| Some(base.wrapping_add(read_value(input)?))).collect();
+    let mut values = vec![base; count];
+    match width {
+        0 => {}
+        1..=64 => {
+            let packed = input.split_off(..(count * usize::from(width)).div_ceil(8))?;
+            add_packed_distances(packed, width.into(), &mut values)?;
+        }
+        VARIABLE_WIDTH => {
+            for value in &mut values {
+                let distance = read_varint::<9>(input).or_else(|| read_value(input))?;
+                *value = value.wrapping_add(distance);
+            }
+        }
+        _ => return None,
     }
-    if width == 0 {
-        return Some(vec![base; count]);
+    Some(values)
+}
+
+/// Adds `width` bits of `packed` to each of `values`.
+fn add_packed_distances(packed: &[u8], width: usize, values: &mut [u64]) -> Option<()> {
+    // The padding lets each value be read with one load, and the fixed size removes its bounds check.
+    let mut padded = [0; MAX_PACKED_BYTES + size_of::<u128>()];
+    padded.get_mut(..packed.len())?.copy_from_slice(packed);
+    let (mask, mut bit_index) = (u64::MAX >> (64 - width), 0_usize);
+    for value in values {
+        let (bytes, shift) = (&padded[bit_index / 8 % MAX_PACKED_BYTES..], bit_index % 8);
+        let bits = match width + 7 <= 64 {
+            true => u64::from_le_bytes(*bytes.first_chunk()?) >> shift,
+            false => (u128::from_le_bytes(*bytes.first_chunk()?) >> shift) as u64,
+        };
+        (*value, bit_index) = (value.wrapping_add(bits & mask), bit_index.wrapping_add(width));
     }
-    let mask = u64::try_from(1_u128.checked_shl(width.into())? - 1).ok()?;
-    let width = usize::from(width);
-    let packed = input.split_off(..(count * width).div_ceil(8))?;
-    // The padding lets each value be read with one load.
-    let padded = [packed, &[0; size_of::<u128>()]].concat();
-    let unpack_value = |index| {
-        let bit_index: usize = index * width;
-        let bytes = padded[bit_index / 8..].first_chunk().expect("the padding covers a load");
-        base.wrapping_add((u128::from_le_bytes(*bytes) >> (bit_index % 8)) as u64 & mask)
-    };
-    Some((0..count).map(unpack_value).collect())
+    Some(())
+}
+
+/// A column of the integers 0 and 1, which is never unpacked.
+#[derive(Clone, Copy)]
+pub(crate) struct Flags([u64; MAX_CHANNEL_BATCH_SIZE / 64]);
+
+impl Flags {
+    /// Reads what [`write_integers`] wrote for `count` flags.
+    pub fn read(count: usize, input: &mut &[u8]) -> Option<Self> {
+        let mut bytes = [0; MAX_CHANNEL_BATCH_SIZE / 8];
+        let used_bytes = bytes.get_mut(..count.div_ceil(8))?;
+        match if count == 0 { [0, 0] } else { read_value::<[u8; 2]>(input)? } {
+            [0, 0] => {}
+            [0, 1] => used_bytes.fill(u8::MAX),
+            [1, 0] => used_bytes.copy_from_slice(input.split_off(..used_bytes.len())?),
+            _ => return None,
+        }
+        let words = bytes.as_chunks().0;
+        Some(Self(std::array::from_fn(|index| u64::from_le_bytes(words[index]))).truncate(count))
+    }
+
+    fn truncate(self, count: usize) -> Self {
+        Self(std::array::from_fn(|index| {
+            let bit_count = count.saturating_sub(64 * index).min(64) as u32;
+            self.0[index] & !u64::MAX.unbounded_shl(bit_count)
+        }))
+    }
+
+    fn count_set(self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Calls `visit` with the index of each set flag, in order, until it returns `None`.
+    #[inline(always)]
+    pub fn visit_set(self, mut visit: impl FnMut(usize) -> Option<()>) -> Option<()> {
+        for (first_index, mut word) in (0..MAX_CHANNEL_BATCH_SIZE).step_by(64).zip(self.0) {
+            while word != 0 {
+                visit(first_index | word.trailing_zeros() as usize)?;
+                word &= word - 1;
+            }
+        }
+        Some(())
+    }
 }
 
 /// Appends which of `values` repeat an earlier one, and which one. Returns the distinct values, in
@@ -105,18 +167,23 @@ pub(crate) fn read_repeats<T: Copy>(
     input: &mut &[u8],
     read_distinct: impl FnOnce(usize, &mut &[u8]) -> Option<Vec<T>>,
 ) -> Option<Vec<T>> {
-    let flags = read_integers(count, input)?;
-    let repeat_count = flags.iter().filter(|&&flag| flag != 0).count();
-    let mut repeats = read_integers(repeat_count, input)?;
-    // Every iteration reads the next repeat, so that an unpredictable flag causes no branch.
-    repeats.push(0);
-    let distinct = read_distinct(count - repeat_count, input)?;
-    let (mut values, mut repeat_index) = (Vec::with_capacity(count), 0);
-    for (index, flag) in flags.into_iter().enumerate() {
-        let candidates = [index - repeat_index, usize::try_from(repeats[repeat_index]).ok()?];
-        values.push(*distinct.get(candidates[usize::from(flag != 0)])?);
-        repeat_index += usize::from(flag != 0);
+    let flags = Flags::read(count, input)?;
+    let repeats = read_integers(flags.count_set(), input)?;
+    let distinct = read_distinct(count - repeats.len(), input)?;
+    if repeats.is_empty() {
+        return Some(distinct);
     }
+    // Two passes over the set bits have no unpredictable branch for each value.
+    let mut values = vec![*distinct.first()?; count];
+    let (mut firsts, mut repeats) = (distinct.iter(), repeats.iter());
+    Flags(flags.0.map(|word| !word)).truncate(count).visit_set(|index| {
+        *values.get_mut(index)? = *firsts.next()?;
+        Some(())
+    })?;
+    flags.visit_set(|index| {
+        *values.get_mut(index)? = *distinct.get(usize::try_from(*repeats.next()?).ok()?)?;
+        Some(())
+    })?;
     Some(values)
 }
 
@@ -133,11 +200,11 @@ pub(crate) fn write_accounts(
 /// Reads what [`write_accounts`] wrote for `count` accounts.
 pub(crate) fn read_accounts(count: usize, input: &mut &[u8]) -> Option<Vec<AccountId>> {
     let (regions, banks) = (read_integers(count, input)?, read_integers(count, input)?);
-    let mut accounts = Vec::with_capacity(count);
-    for ((region, bank), number) in regions.into_iter().zip(banks).zip(read_integers(count, input)?)
-    {
+    let parts = regions.into_iter().zip(banks).zip(read_integers(count, input)?);
+    let mut accounts = vec![AccountId::from_bits(0); count];
+    for (account, ((region, bank), number)) in accounts.iter_mut().zip(parts) {
         let (region, bank) = (RegionId(region.try_into().ok()?), BankId(bank.try_into().ok()?));
-        accounts.push(AccountId::new(region, bank, number)?);
+        *account = AccountId::new(region, bank, number)?;
     }
     Some(accounts)
 }
@@ -166,6 +233,22 @@ mod tests {
             assert!(check_round_trip(&values) as u64 <= 2 + (count * width).div_ceil(8));
         }
         assert_eq!(check_round_trip(&[]), 0);
+    }
+
+    #[test]
+    fn flags_of_every_count_are_read_back() {
+        for (count, period) in (0..=256).flat_map(|count| [1, 2, 7, 1000].map(|it| (count, it))) {
+            let (is_set, mut buffer) =
+                (|index: &usize| (index + 1).is_multiple_of(period), Vec::new());
+            write_integers((0..count).map(|index| is_set(&index).into()), &mut buffer);
+            let (mut input, mut indexes) = (&buffer[..], Vec::new());
+            Flags::read(count, &mut input).unwrap().visit_set(|index| {
+                indexes.push(index);
+                Some(())
+            });
+            assert_eq!(indexes, Vec::from_iter((0..count).filter(is_set)), "{count} {period}");
+            assert!(input.is_empty());
+        }
     }
 
     #[test]

@@ -169,7 +169,7 @@ fn write_varint(bytes: &mut [u8], mut offset: usize, mut value: u64) -> usize {
 
 /// Reads an integer of at most `MAX_BYTES`, which have 7 bits each.
 #[inline(always)]
-fn read_varint<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<u64> {
+pub(crate) fn read_varint<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for index in 0..MAX_BYTES {
         let byte = *input.get(index)?;
