@@ -2,6 +2,7 @@
 
 mod debit_query;
 mod head_schedule;
+mod packer;
 mod store;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
 
 use self::debit_query::DebitQuery;
 use self::head_schedule::HeadSchedule;
+use self::packer::{Packer, PackingOptions, Proposal};
 use self::store::HistoryStore;
 use crate::archive::is_archive_error;
 use crate::calls::CallMessage;
@@ -32,7 +34,7 @@ use crate::context::Context;
 use crate::history_loader::HistoryLoader;
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
-use crate::{Actor, CallInput, ConsensusInput, MirrorInput, PeerMessage, Ports, WanCommand};
+use crate::{Actor, CallInput, MirrorInput, PeerMessage, Ports, WanCommand};
 
 /// An input of [`GatewayActor`].
 pub enum GatewayInput {
@@ -52,6 +54,8 @@ pub enum GatewayInput {
     Ping(oneshot::Sender<()>),
     /// A reader thread has loaded data that the gateway asked for.
     HistoryLoaded,
+    /// A worker thread has prepared proposals of the gateway.
+    ProposalsPacked,
 }
 
 /// An event of the transport between regions.
@@ -107,6 +111,7 @@ pub struct GatewayActor {
     /// Created at the first view that includes every block from before `leadership`.
     gateway: Option<Gateway<HistoryStore>>,
     loader: HistoryLoader,
+    packer: Packer,
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
     /// What the leader has announced since its last `Certified`.
@@ -127,6 +132,7 @@ impl GatewayActor {
             leadership: None,
             gateway: None,
             loader: HistoryLoader::default(),
+            packer: Packer::default(),
             has_pending_members: false,
             announced_detours: BTreeMap::new(),
             sampler: RegionSampler::default(),
@@ -317,11 +323,13 @@ impl Actor for GatewayActor {
         match input {
             GatewayInput::Leadership(leadership) => {
                 (self.leadership, self.loader) = (leadership, HistoryLoader::default());
+                self.packer = Packer::default();
                 if self.gateway.take().is_some() {
                     ports.send(WanCommand::Deactivate);
                 }
             }
             GatewayInput::HistoryLoaded => {}
+            GatewayInput::ProposalsPacked => self.packer.send_finished_inputs(ports),
             GatewayInput::View(view) => self.handle_view(view, ports)?,
             GatewayInput::Head(_, view, term) if self.is_past_term(term) => {
                 self.handle_view(view, ports)?;
@@ -383,26 +391,30 @@ impl Actor for GatewayActor {
         });
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
+        let mut proposals = Vec::new();
         for output in outputs {
             match output {
                 GatewayOutput::Send(region, priority_class, payload) => {
                     ports.send(WanCommand::Send(region, priority_class, payload));
                 }
                 GatewayOutput::DiscardDeliveries(region) => {
-                    ports.send(ConsensusInput::DiscardDeliveries(leadership, region))
+                    proposals.push(Proposal::DiscardDeliveries(region))
                 }
                 GatewayOutput::SetDetour(region, policy) => {
                     ports.send(WanCommand::SetDetour(region, policy))
                 }
-                GatewayOutput::Propose(command) => {
-                    let min_count = self.context.settings.min_prefetch_count;
-                    ports.send(ConsensusInput::create_proposal(leadership, command, min_count))
-                }
+                GatewayOutput::Propose(command) => proposals.push(Proposal::Command(command)),
                 GatewayOutput::Routed { from, payload } => {
                     deliver_routed(&self.context, from, &payload, ports)
                 }
             }
         }
+        let options = PackingOptions {
+            leadership,
+            version: self.context.history.get_view().administration.protocol_version,
+            min_weight: self.context.settings.min_prefetch_count,
+        };
+        self.packer.submit_proposals(proposals, options, ports);
         Ok(Some(wake_time_us))
     }
 }

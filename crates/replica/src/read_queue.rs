@@ -25,6 +25,8 @@ pub enum ReadClass {
     Processor,
     /// The archive: it waits for a remote store, up to a timeout.
     Archive,
+    /// The processor too, but a drain waits for it. A few should run at once.
+    Drain,
 }
 
 impl ReadClass {
@@ -47,10 +49,10 @@ pub(crate) enum Requester {
 
 /// The capacity of each class's queue, of which one requester gets at most half. The first exceeds
 /// the requests that the API admits.
-const CAPACITIES: [usize; 3] = [1 << 17, 1024, 1024];
+const CAPACITIES: [usize; 4] = [1 << 17, 1024, 1024, 1024];
 
 /// By class.
-pub(crate) struct ReadQueues([Arc<Mutex<FairQueue<Requester, ReadJob>>>; 3]);
+pub(crate) struct ReadQueues([Arc<Mutex<FairQueue<Requester, ReadJob>>>; CAPACITIES.len()]);
 
 impl Default for ReadQueues {
     fn default() -> Self {

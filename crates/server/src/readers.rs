@@ -11,6 +11,8 @@ use crate::scheduling::ThreadClass;
 const MAX_DEVICE_THREAD_COUNT: usize = 32;
 /// They mostly wait for a remote store.
 const MAX_ARCHIVE_THREAD_COUNT: usize = 8;
+/// One packs over 2 million holds a second. The others cover for one that is preempted.
+const MAX_DRAIN_THREAD_COUNT: usize = 3;
 
 /// Runs `job` on a thread of `class`. The pools are separate from that of the HTTP API, which
 /// needs a free thread to replace each worker that blocks.
@@ -21,10 +23,13 @@ pub(crate) fn spawn_read(class: ReadClass, job: impl FnOnce() + Send + 'static) 
         LazyLock::new(|| create_pool("history", 1, ThreadClass::Bulk));
     static ARCHIVE: LazyLock<Runtime> =
         LazyLock::new(|| create_pool("archive", MAX_ARCHIVE_THREAD_COUNT, ThreadClass::Background));
+    static DRAIN: LazyLock<Runtime> =
+        LazyLock::new(|| create_pool("packer", MAX_DRAIN_THREAD_COUNT, ThreadClass::Bulk));
     let pool = match class {
         ReadClass::Device => &DEVICE,
         ReadClass::Processor => &PROCESSOR,
         ReadClass::Archive => &ARCHIVE,
+        ReadClass::Drain => &DRAIN,
     };
     pool.spawn_blocking(job);
 }

@@ -53,6 +53,14 @@ impl Injected {
     }
 }
 
+/// Returns `command` in the form whose holds can be edited.
+fn unpack_holds(command: Command) -> Command {
+    match command.get_holds() {
+        Some((source, holds)) => Command::DeliverHolds(source, holds.clone()),
+        None => command,
+    }
+}
+
 impl World {
     /// Returns what the replica at `address` would send instead of `effect` if it had the bug.
     pub fn intercept_effect(&mut self, address: Address, mut effect: Effect) -> Effect {
@@ -70,7 +78,7 @@ impl World {
                 InjectedBug::DoubleCredit,
                 Effect::ConsensusActor(ConsensusInput::Deliver(leadership, delivery)),
             ) => {
-                let mut command = delivery.decode_command();
+                let mut command = unpack_holds(delivery.decode_command());
                 self.repeat_delivery(address.region, leadership.term, &mut command);
                 return ConsensusInput::create_proposal(*leadership, command, usize::MAX).into();
             }
@@ -78,7 +86,7 @@ impl World {
                 InjectedBug::CreditCancelledHold,
                 Effect::ConsensusActor(ConsensusInput::Deliver(leadership, delivery)),
             ) => {
-                let mut command = delivery.decode_command();
+                let mut command = unpack_holds(delivery.decode_command());
                 if let Command::DeliverHolds(_, channel_batch) = &mut command {
                     channel_batch.mask = None;
                 }

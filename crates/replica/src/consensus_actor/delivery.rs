@@ -1,6 +1,6 @@
 //! A channel batch on its way from the gateway into a block.
 //!
-//! The gateway's thread encodes and hashes it, so the consensus actor, which every commit waits
+//! The gateway's thread or its packer encodes and hashes it, so the consensus actor, which every commit waits
 //! for, only copies bytes.
 
 use std::ops::Range;
@@ -37,7 +37,7 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// A command with at least `min_prefetch_count` holds is prefetched.
+    /// A command that lists or sums at least `min_prefetch_count` holds is prefetched.
     ///
     /// # Panics
     ///
@@ -63,7 +63,8 @@ impl Delivery {
             }
             Command::Control(_) => panic!("`command` is a control command, which is not paced"),
         };
-        let has_holds = !matches!(kind, DeliveryKind::Outcomes(_));
+        let has_holds = !matches!(kind, DeliveryKind::Outcomes(_))
+            || matches!(command, Command::DeliverPlannedOutcomes(..));
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
         let version = command.get_version();
         Self { bytes, weight, kind, deadlines_ms, version, prefetch_hash, batch_number: None }

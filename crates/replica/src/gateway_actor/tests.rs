@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[derive(Clone, Default)]
-struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);
+pub(super) struct RecordingPorts(pub Rc<RefCell<Vec<Effect>>>);
 
 impl Ports for RecordingPorts {
     fn now(&self) -> Now {
