@@ -23,8 +23,9 @@ pub struct Settings {
     /// is off because only a disk that several replicas share gains from it. See
     /// `journal/replay-pacing.md`.
     pub reserves_log_space: bool,
-    /// A channel batch with this many holds reaches the followers ahead of its block. A smaller one
-    /// is live traffic, which should not wait for that. See `journal/parcel-prefetch.md`.
+    /// A channel batch with this many holds is packed on a worker thread, and reaches the followers
+    /// ahead of its block. A smaller one is live traffic, which should not wait for either. See
+    /// `journal/parcel-prefetch.md` and `journal/batch-drain.md`.
     pub min_prefetch_count: usize,
     /// While a channel has this many unresolved holds, its outcomes have release plans. Fewer are
     /// live traffic, whose holds are still in the page cache. See `journal/batch-drain.md`.
