@@ -108,6 +108,15 @@ The price: later damage to the middle of a large last batch is reported and repa
 | Slots of 32 instead of 256 KiB at that limit | The commit that changes segments, in 12 logs at once: from 7.4 and 8.4 ms to 3.9 and 4.0, against 1.3 for any other. A drain has one for each 32 MiB |
 | [Small batches through the page cache](direct-writes.md#small-commits) | A fifth of a small commit's time |
 
+All of them together, with the faster pacer and its larger rounds, on a follower in `drain-cost.toml`:
+
+| Runs | Written B, before | After | Drain in s, before | After |
+|---|---|---|---|---|
+| Five of each, alternating, at a load average of 31 to 47 | 61 to 68 | 40 to 43 | 1.7, 2.0, 2.0, 1.8, 2.0 | 1.9, 1.8, 1.7, 1.5, 1.9 |
+| Six pairs, both builds at once, at a load average above 70 | 64 to 72 | 39 to 49 | 2.3, 2.7, 2.6, 2.4, 3.7, 2.4 | 2.9, 3.3, 3.3, 2.5, 4.8, 2.1 |
+
+In the first row, the log's thread took 40 to 48 ns per transfer before, and 35 to 49 after. The second row's times were not explained. A sync may wait for a scheduler tick on an overloaded host: one probe saw 3.7 ms for each. Also, the gain needs a busy device. For a single log, 120 kB took 761 us with the second sync and 653 with the copy. In the 12 s after those drains, a follower wrote 39 to 66 B against 41 to 46, probably the deferred zeros.
+
 ## Torn or corrupt
 
 These options were compared by reasoning, and only the last was built.
