@@ -36,6 +36,26 @@ after an earlier one, 242 rebuilt holds, 106 indeterminate holds that the lost b
 With approvals by a random majority, `--seeds 43000..43300 --lose-regions true` passed with 277 readmissions and 28 adoptions. So did
 `--seeds 42000..42060 --size 5x2` and `--seeds 42100..42160 --size 4x3`, with 100 readmissions and 86 adoptions.
 
+### After a closure
+
+In half of the runs with a loss, the region first runs from its backup for 2 to 25 s, so that an alarm, both closures and verdicts precede the
+readmission. The model executes the peers' side. Of the rolled-back chain it notes only the refunds, none of which may be credited later.
+
+At first 5 of 140 seeds reached a closure, because the backup was usually too recent for a peer to refuse its chain, and 0 of 300 ended a skipped hold.
+A skip needs a credit that its source knows only through a third region, so one link is now cut in one direction while holds cross it.
+`--seeds 930000..930800 --lose-regions true --change-members false --size 3x1` then passed with 659 readmissions, 182 final outcome batches, 27 verdict
+batches, 31 skipped holds that the new epoch ended, and 53 refusals of holds that the rolled-back chain had refunded. Two earlier failures were the
+model's: a refusal that its destination reports as refunded by a final head, and a proof with an ending but no decision.
+
+| Removed from the product | What fails |
+|---|---|
+| `AbandonHolds` | 3 of 120 seeds. On real processes, the refunded transfer becomes `settled` |
+| Final outcomes as evidence | About 20 of 120 seeds. On real processes, the peer stops the new epoch with an `invalid_head` |
+| The cut's comparison of epochs | On real processes, no checkpoint follows the approval |
+| The same in the check of a head's dependencies | On real processes, the two honest regions settle nothing after the approval |
+
+No seed combines a rollback with changes of members, and the rolled-back chain takes no transfer.
+
 ## The runbook on 3 x 7
 
 Three regions of 7 replicas with 200 ms round trips, in a debug build, on one 32-core machine that others used too. After 30 s of load, one

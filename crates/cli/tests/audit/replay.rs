@@ -881,3 +881,34 @@ fn cancelled_holds_of_a_stopped_channel_end_once() {
     let run = export_and_replay(chains);
     assert!(run.stdout.contains("ends again after its cancellation"), "{run:?}");
 }
+
+/// `va` refunds two of its holds for `sg` by a verdict.
+#[test]
+fn ending_that_differs_from_its_verdict_is_a_finding() {
+    let alarm = create_fork_alarm();
+    let mut chains = execute_edited_rounds(create_genesis(1), 9, |region, round, block| {
+        if region != VA || block.requests.is_empty() {
+            return;
+        }
+        if round == 8 {
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
+        } else if round == 9 {
+            let (ending, justification) = (HoldEnding::Refund, "case 7".into());
+            let verdict =
+                ChannelVerdict { destination: SG, ending, exceptions: Vec::new(), justification };
+            let (id, action) = (TransferId([0xee; 16]), AdminAction::DecideHolds(verdict));
+            let request = AdminRequest { id, operator: Default::default(), action };
+            block.requests.push(Request::Administer(request.into()));
+            block.commands.push(Command::ApplyVerdict(SG, 626));
+        }
+    });
+    export_and_replay(chains.clone()).expect_mixed_findings(&["sg fork"]);
+
+    let events = &mut chains[2].blocks[4 * 8].events;
+    let is_refund = |event: &Event| matches!(event, Event::Refund { sequence: 625, .. });
+    let index = events.iter().position(is_refund).unwrap();
+    events[index] = Event::Release { destination: SG, first_sequence: 625, count: 1 };
+    chains[2].rehash_blocks();
+    let run = export_and_replay(chains);
+    assert!(run.stdout.contains("no verdict states this ending of hold 625"), "{run:?}");
+}
