@@ -17,6 +17,8 @@ from local_cluster import (
 )
 
 from zledger import RefusedError, ReturnRequest, Status, TransferRequest
+from zledger._encoding import Reader
+from zledger.events import EventDecoder
 
 
 @pytest.fixture
@@ -113,3 +115,11 @@ def test_feed_statuses_and_proofs_of_a_readmitted_region(
             client.fetch_proof(region, transfer_id, checkpoint=totals.checkpoint)
         )
         assert status in run_zledger("audit", "verify-proof", proof_path, "--root", totals.root)
+
+
+def test_refusal_that_repeats_the_refund_of_a_closure_is_decoded() -> None:
+    accounts, amount, currency = [1, 1, 0, 1], 100, 1
+    transfer = [*bytes(16), *accounts, amount, currency, 0, 0]
+    reader = Reader(bytes([1, 0, *transfer, 1, 15]))
+    event = EventDecoder(reader, ["sg", "fra"]).read_event()
+    assert (event.status, event.reason, reader.version) == (Status.REFUNDED, "channel_stopped", 3)

@@ -1,5 +1,6 @@
 //! Rebuilds the decisions on a peer's holds.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -44,36 +45,77 @@ pub(super) fn record_receipts<'a>(
     ReceiptOutcomes::new(receipts)
 }
 
-/// Repeats the outcomes that the peer has applied and the backup lacks, in the same channel
-/// batches.
-pub(super) fn repeat_decisions(
-    builder: &mut BlockBuilder<'_, impl Outbox>,
-    evidence: &EvidenceCollector,
-    receipts: &ReceiptOutcomes<'_>,
-) -> io::Result<()> {
-    let (peer, decided_count) = (evidence.peer, evidence.base.decided_count);
-    if evidence.get_statement().streamed_count < decided_count {
-        return Ok(());
-    }
-    for channel_batch in &evidence.received_outcomes {
-        if channel_batch.first_sequence >= decided_count {
-            builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Outcomes))?;
+/// The outcomes that the peers have applied and the backup lacks.
+///
+/// No evidence has the time of a lost decision. A channel batch is repeated at the time of its last
+/// hold, so that no credit is booked in a statement period that ended before it was sent.
+pub(super) struct LostDecisions<'a> {
+    peers: Vec<&'a EvidenceCollector>,
+    receipts: &'a ReceiptOutcomes<'a>,
+    /// The channel batches that are not repeated yet, sorted by their Unix times.
+    pending: VecDeque<(u64, &'a EvidenceCollector, &'a OutcomeBatch)>,
+}
+
+impl<'a> LostDecisions<'a> {
+    /// No decision gets a Unix time after `max_time_ms`.
+    pub fn new(
+        peers: &'a [EvidenceCollector],
+        receipts: &'a ReceiptOutcomes<'a>,
+        max_time_ms: u64,
+    ) -> Self {
+        let peers = Vec::from_iter(
+            peers.iter().filter(|it| it.get_statement().streamed_count >= it.base.decided_count),
+        );
+        let mut pending = Vec::new();
+        for &evidence in &peers {
+            let mut time_ms = 0;
+            for batch in &evidence.received_outcomes {
+                let holds = evidence.list_sent_holds(batch.first_sequence..batch.get_end());
+                time_ms = holds.map(|sent| sent.1).fold(time_ms, u64::max).min(max_time_ms);
+                pending.push((time_ms, evidence, batch));
+            }
         }
-        let holds = evidence.list_sent_holds(channel_batch.first_sequence..channel_batch.get_end());
-        let deliveries = holds.map(|&(ref hold, time_ms)| {
-            let refusal = channel_batch.find_refusal(hold.sequence);
-            receipts.find_outcome(hold, Some(refusal))?;
-            Ok(Delivery { hold, time_ms, is_dictated: true, refusal })
-        });
-        deliver_holds(builder, peer, &deliveries.collect::<io::Result<Vec<_>>>()?)?;
+        pending.sort_by_key(|&(time_ms, ..)| time_ms);
+        Self { peers, receipts, pending: pending.into() }
     }
-    builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Outcomes))?;
-    let tree = builder.ledger.summarize_channel(peer).outcomes;
-    require_agreement(
-        tree == evidence.get_statement().received_outcomes,
-        peer,
-        "the tree of outcomes",
-    )
+
+    /// Repeats the pending channel batches whose Unix time is at most `end_ms`.
+    pub fn repeat_until(
+        &mut self,
+        builder: &mut BlockBuilder<'_, impl Outbox>,
+        end_ms: u64,
+    ) -> io::Result<()> {
+        let due_count = self.pending.partition_point(|&(time_ms, ..)| time_ms <= end_ms);
+        for (time_ms, evidence, batch) in self.pending.drain(..due_count) {
+            builder.set_time(time_ms);
+            if batch.first_sequence >= evidence.base.decided_count {
+                builder
+                    .push_step(RebuildStep::CloseChannelBatch(evidence.peer, Stream::Outcomes))?;
+            }
+            let holds = evidence.list_sent_holds(batch.first_sequence..batch.get_end());
+            let deliveries = holds.map(|&(ref hold, time_ms)| {
+                let refusal = batch.find_refusal(hold.sequence);
+                self.receipts.find_outcome(hold, Some(refusal))?;
+                Ok(Delivery { hold, time_ms, is_dictated: true, refusal })
+            });
+            deliver_holds(builder, evidence.peer, &deliveries.collect::<io::Result<Vec<_>>>()?)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats all pending channel batches, and compares the trees of outcomes with the peers'.
+    pub fn repeat_remaining(
+        mut self,
+        builder: &mut BlockBuilder<'_, impl Outbox>,
+    ) -> io::Result<()> {
+        self.repeat_until(builder, u64::MAX)?;
+        self.peers.iter().try_for_each(|evidence| {
+            let (peer, expected) = (evidence.peer, evidence.get_statement().received_outcomes);
+            builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Outcomes))?;
+            let tree = builder.ledger.summarize_channel(peer).outcomes;
+            require_agreement(tree == expected, peer, "the tree of outcomes")
+        })
+    }
 }
 
 /// Decides the rest of the holds in the peer's tree: by the chains, or else by a receipt, or else by

@@ -27,6 +27,7 @@ use zledger_types::{
 use self::builder::BlockBuilder;
 pub use self::evidence::EvidenceCollector;
 use self::funding::Advances;
+use self::incoming::LostDecisions;
 pub use self::losses::list_lost_writes;
 use self::outcomes::ProvenCredits;
 
@@ -103,11 +104,10 @@ pub fn plan_readmission(
     record_heads(&mut builder, peers, &cut)?;
     endings::abandon_undecided_holds(&mut builder, &base, peers)?;
     let receipts = incoming::record_receipts(&mut builder, genesis, options)?;
-    peers
-        .iter()
-        .try_for_each(|evidence| incoming::repeat_decisions(&mut builder, evidence, &receipts))?;
+    let mut decisions = LostDecisions::new(peers, &receipts, time_ms);
     let mut advances = Advances::new(request);
-    outgoing::repeat_holds(&mut builder, peers, &mut advances)?;
+    outgoing::repeat_holds(&mut builder, peers, &mut advances, &mut decisions)?;
+    decisions.repeat_remaining(&mut builder)?;
     builder.set_time(time_ms);
     let mut channel_batch_counts = vec![0; genesis.regions().len()];
     for evidence in peers {

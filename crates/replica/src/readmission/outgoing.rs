@@ -9,7 +9,7 @@ use zledger_types::{
     Transfer, get_unix_ms,
 };
 
-use super::{Advances, BlockBuilder, EvidenceCollector, require_agreement};
+use super::{Advances, BlockBuilder, EvidenceCollector, LostDecisions, require_agreement};
 
 /// Consecutive holds of one channel batch that have the same time.
 struct Run<'a> {
@@ -46,11 +46,12 @@ fn list_runs(evidence: &EvidenceCollector, base_time_ms: u64) -> Vec<Run<'_>> {
 }
 
 /// Repeats the holds that the peers have decided and the backup lacks, in the same channel batches
-/// and at the same times.
+/// and at the same times. Each follows the `decisions` that are not later.
 pub(super) fn repeat_holds(
     builder: &mut BlockBuilder<'_, impl Outbox>,
     peers: &[EvidenceCollector],
     advances: &mut Advances,
+    decisions: &mut LostDecisions<'_>,
 ) -> io::Result<()> {
     let peers =
         || peers.iter().filter(|peer| peer.get_summary().decided_count >= peer.base.sent_count);
@@ -65,6 +66,7 @@ pub(super) fn repeat_holds(
         if reset_count > std::mem::replace(&mut previous_count, reset_count) {
             builder.reset_time()?;
         }
+        decisions.repeat_until(builder, time_ms)?;
         builder.set_time(time_ms);
         builder.open_missing_accounts(
             lost.iter().map(|(_, transfer)| (transfer.debit_account, transfer.currency)),

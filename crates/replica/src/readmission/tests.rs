@@ -87,7 +87,8 @@ impl Chain {
         let block = Block { requests: vec![request.clone()], ..Block::default() };
         match (self.execute(block).results.outcomes[0], request) {
             (Outcome::Held { sequence }, Request::Transfer(transfer)) => {
-                self.traffic.sent_holds.push((NumberedHold { sequence, transfer }, 0));
+                let time_ms = get_unix_ms(self.ledger.time_ms());
+                self.traffic.sent_holds.push((NumberedHold { sequence, transfer }, time_ms));
             }
             (outcome, _) => assert_eq!(outcome, Outcome::Settled),
         }
@@ -116,6 +117,7 @@ impl Chain {
                 self.traffic.received_holds.push(HoldBatch::decode(bytes).unwrap());
                 Command::DeliverHolds(peer, HoldBatch::decode(bytes).unwrap())
             } else {
+                self.traffic.received_outcomes.push(OutcomeBatch::decode(bytes).unwrap());
                 Command::DeliverOutcomes(peer, OutcomeBatch::decode(bytes).unwrap())
             }
         }));
@@ -164,15 +166,19 @@ impl Fixture {
         let view = self.peer.ledger.get_view();
         let (mut cut, channel) = (view.foreign_heads.clone(), &view.channels[SG.index()]);
         cut.raise_head(&head);
+        let (applied, mut received_outcomes) =
+            (&self.peer.traffic.received_outcomes, zledger_merkle::Frontier::default());
+        applied.iter().for_each(|batch| received_outcomes.push(batch.compute_hash()));
+        let streamed_count = applied.last().map_or(0, OutcomeBatch::get_end);
         let statement = ChannelStatement {
             known_height: cut.get_height(SG),
             cut,
             members: view.membership.history.clone(),
             delivered_hold_batches: view.peers[SG.index()].delivered_hold_batches,
-            received_outcomes: zledger_merkle::Frontier::default().head(),
+            received_outcomes: received_outcomes.head(),
             sendable_count: channel.cancellations.sendable_count,
-            streamed_count: 0,
-            final_count: view.peers[SG.index()].resolved_count,
+            streamed_count,
+            final_count: view.peers[SG.index()].resolved_count - streamed_count,
             alarm_epoch: view.administration.readmissions.find_last_alarm_epoch(SG),
         };
         let outcomes = self.peer.outbox.get_channel_batches(SG, Stream::Outcomes).iter();
@@ -287,6 +293,32 @@ fn rebuilt_holds_keep_a_time_that_a_lost_reset_has_decreased() {
     fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
     assert_eq!(fixture.peer.traffic.received_holds[0].get_time_ms(1), 100);
     assert_eq!(fixture.readmit(None), (vec![], [[(1100, 0), (800, 0)], [(900, 0), (1200, 0)]]));
+}
+
+#[test]
+fn rebuilt_credits_are_booked_at_the_times_of_their_holds() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    fixture.peer.receive(&mut fixture.lost, Some(Stream::Outcomes));
+    for (id, time_ms) in [(1, 300), (2, 600)] {
+        fixture.send_lost_hold(id, time_ms - 100);
+        fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+        fixture.peer.execute(Block { time_ms, ..Block::default() });
+        fixture.peer.submit(Request::Transfer(create_payment(id, 1, 1)));
+        fixture.lost.receive(&mut fixture.peer, Some(Stream::Holds));
+        fixture.peer.receive(&mut fixture.lost, Some(Stream::Outcomes));
+    }
+    let (entries, _) = fixture.plan_rebuild(&mut Chain::new(&fixture.genesis, SG), None).unwrap();
+    let (mut credit_times, mut hold_times) = (Vec::new(), Vec::new());
+    let mut restored = Chain::new(&fixture.genesis, SG);
+    for block in entries.iter().map(|entry| decode_block(entry).unwrap()) {
+        restored.execute(block.clone());
+        if block.commands.iter().any(|command| command.get_holds().is_some()) {
+            credit_times.push(restored.ledger.time_ms());
+        } else if matches!(block.requests[..], [Request::Transfer(_)]) {
+            hold_times.push(restored.ledger.time_ms());
+        }
+    }
+    assert_eq!((credit_times, hold_times), (vec![0, 300, 600], vec![200, 500]));
 }
 
 /// `fra` refunds by its operator's verdict a hold that the backup has credited.

@@ -30,6 +30,7 @@ REASONS = {
     9: "credential_revoked",
     12: "bank_not_found",
     14: "home_region_mismatch",
+    15: "channel_stopped",
     16: "cancelled",
     18: "bank_suspended",
     19: "exceeds_original",
@@ -267,6 +268,8 @@ class EventDecoder:
         reason = self._reader.read_variant(REASONS)
         if reason in ("cancelled", "bank_suspended", "exceeds_original"):
             self._reader.raise_version(4)
+        elif reason == "channel_stopped":
+            self._reader.raise_version(3)
         return reason
 
 
