@@ -113,3 +113,6 @@ with a prototype of a second lane.
 |---|---|---|
 | 20 Mbit/s, 61 MB | 17.5 Mbit/s | 17.4 Mbit/s |
 | 10 Mbit/s configured as 1000, 19 MB | 5.5 Mbit/s | 6.9 Mbit/s |
+| The same with 74 MB, on later builds: under load; idle | | 7.5; 7.9 Mbit/s |
+
+So the misconfigured link still misses 80%. In the run under load, the host's noise held the pacers at their floor for half of the drain.

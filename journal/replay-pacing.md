@@ -306,6 +306,15 @@ slow requests, and a window of 5 s allows 50.
 - **The price:** the outage's own background work looks like such noise. With stalls that end at the heal, a drain has 1.70 to 1.97. With three stalls of 8 ms a second, which take
   the outage itself over the limit (calculated), it has 1.91 to 2.42. A cap of 1% on the share did not help there (2.39), and doubled the noisy plants' times.
 
+The reference on an idle machine, one run each. The build still wrote the log twice and read every outbox, and lacked the rule for a host that has become noisy:
+
+| Pacer | Drain, s | Ratio; its worst 5 s | Ratio afterwards |
+|---|---|---|---|
+| The budget (c7e2aab1), two runs | 84, 97 | 1.2 | 2.2 to 2.6 |
+| **The quota** | 34.7 | 1.6; 1.76 | 1.6 |
+| A lowest threshold of 1.6, and a share of 1.2% | 27.6 | 1.73; 1.90 | 7.5, unexplained |
+| Fixed at 1.5 million/s | 11.3 | A p99 of 220 to 340 ms | |
+
 ### The other limits
 
 - **Credit** starts at 24 MiB instead of 2, and a window is spread over at least 500 ms. So a link starts at 50 MB/s, and the burst of [Credit](#credit) had 125.
