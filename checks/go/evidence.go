@@ -152,6 +152,9 @@ func (h head) removeSalt(index int) channel {
 }
 
 func (h head) getTree(tree headTree) treeHead {
+	if tree.Checkpoints != nil {
+		return h.Checkpoints
+	}
 	if tree.Stream == nil {
 		return h.Blocks
 	}

@@ -112,7 +112,7 @@ func (proof *transferProof) verifyPaths(root tlog.Hash) error {
 	}
 	for index, step := range proof.Steps {
 		header, blocks := step.Header, leaf.Cut.getHead(step.Header.Region).Blocks
-		if err := verifyPath(computeHash(step.Event), uint64(step.Index), step.EventPath, header.Events); err != nil {
+		if err := verifyEvents([]event{step.Event}, step.Index, step.EventPath, header.Events); err != nil {
 			return fmt.Errorf("the event of step %d: %w", index, err)
 		}
 		if err := verifyPath(computeHash(header), header.Height-1, step.HeaderPath, blocks); err != nil {
@@ -126,8 +126,8 @@ func (proof *transferProof) verifyPaths(root tlog.Hash) error {
 func (proof *transferProof) getRequest() (*transfer, outcome) {
 	if first := proof.Steps[0].Event; first.Request != nil {
 		return first.Request.Request.Transfer, first.Request.Outcome
-	} else if first.Decision != nil {
-		return &first.Decision.Transfer, outcome{Held: &struct{ Sequence uint64 }{first.Decision.Sequence}}
+	} else if decided := first.getDecision(); decided != nil {
+		return &decided.Transfer, outcome{Held: &struct{ Sequence uint64 }{decided.Sequence}}
 	}
 	return nil, outcome{}
 }
@@ -156,7 +156,7 @@ func (proof *transferProof) listSteps(root tlog.Hash) (steps []readableStep, err
 			steps = append(steps, readableStep{Kind: kind, Region: proof.getRegionName(destination)})
 		}
 	}
-	if proof.Steps[0].Event.Decision == nil {
+	if proof.Steps[0].Event.getDecision() == nil {
 		return steps, nil
 	}
 	counters, name := proof.Checkpoint.Cut.getChannel(source, destination), proof.getRegionName(source)
@@ -209,15 +209,15 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 	}
 	for index, step := range proof.Steps {
 		kind, expectedRegion := "invalid", source
-		switch e := step.Event; {
+		switch e, decided := step.Event, step.Event.getDecision(); {
 		case index == 0 && result.Rejected != nil:
 			kind = "rejection"
 		case index == 0 && result.Settled != nil && source == destination:
 			kind = "settlement"
 		case index == 0 && e.Request != nil && result.Held != nil && source != destination:
 			kind = "hold"
-		case e.Decision != nil && isHeld(e.Decision.Sequence, e.Decision.Transfer):
-			if kind, expectedRegion, refusal = "credit", destination, e.Decision.Refusal; refusal != nil {
+		case decided != nil && isHeld(decided.Sequence, decided.Transfer):
+			if kind, expectedRegion, refusal = "credit", destination, decided.Refusal; refusal != nil {
 				kind = "refusal"
 			}
 		case e.Release != nil && result.Held != nil && e.Release.Destination == destination &&

@@ -24,12 +24,21 @@ func verifyConsistency(oldTree, newTree treeHead, proof []tlog.Hash) error {
 
 // verifyRange verifies that leaves start at firstIndex in tree.
 func verifyRange(leaves []tlog.Hash, firstIndex uint64, proof []tlog.Hash, tree treeHead) error {
-	count := uint64(len(leaves))
-	if count == 0 || firstIndex >= tree.Size || count > tree.Size-firstIndex {
-		return fmt.Errorf("%d leaves from index %d are not in a tree of %d", count, firstIndex, tree.Size)
-	}
-	if count == 1 {
+	if len(leaves) == 1 {
 		return verifyPath(leaves[0], firstIndex, proof, tree)
+	}
+	root, err := computeRangeRoot(leaves, firstIndex, proof, tree.Size)
+	if err == nil && root != tree.Root {
+		return errors.New("the range proof does not lead to the root")
+	}
+	return err
+}
+
+// computeRangeRoot returns the root of the tree of size that has leaves from firstIndex.
+func computeRangeRoot(leaves []tlog.Hash, firstIndex uint64, proof []tlog.Hash, size uint64) (tlog.Hash, error) {
+	count := uint64(len(leaves))
+	if count == 0 || firstIndex >= size || count > size-firstIndex {
+		return tlog.Hash{}, fmt.Errorf("%d leaves from index %d are not in a tree of %d", count, firstIndex, size)
 	}
 	usedCount := 0
 	readHash := func() (hash tlog.Hash) {
@@ -54,8 +63,9 @@ func verifyRange(leaves []tlog.Hash, firstIndex uint64, proof []tlog.Hash, tree 
 			return tlog.NodeHash(reconstructRoot(start, middle), reconstructRoot(middle, end))
 		}
 	}
-	if reconstructRoot(0, tree.Size) != tree.Root || usedCount != len(proof) {
-		return errors.New("the range proof does not lead to the root")
+	root := reconstructRoot(0, size)
+	if usedCount != len(proof) {
+		return tlog.Hash{}, fmt.Errorf("the range proof has %d hashes; expected %d", len(proof), usedCount)
 	}
-	return nil
+	return root, nil
 }

@@ -86,11 +86,7 @@ func (root *trustRoot) verifyReceipt(data []byte) error {
 }
 
 func (root *trustRoot) verifyDecodedReceipt(decoded *receipt, keyHeight uint64) error {
-	var leaves []tlog.Hash
-	for _, leaf := range decoded.Events {
-		leaves = append(leaves, computeHash(leaf))
-	}
-	if err := verifyRange(leaves, uint64(decoded.FirstIndex), decoded.Proof, decoded.Header.Events); err != nil {
+	if err := verifyEvents(decoded.Events, decoded.FirstIndex, decoded.Proof, decoded.Header.Events); err != nil {
 		return err
 	}
 	return root.verifySignature(decoded.Header, decoded.Header.Region, keyHeight, decoded.Signature)

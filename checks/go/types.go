@@ -53,16 +53,50 @@ type event struct {
 		Request request
 		Outcome outcome
 	}
-	Decision *struct {
-		Sequence uint64
-		Transfer transfer
-		Refusal  *reason
-	}
+	Decision     *decision
 	Release      *holdRange
 	Refund       *refund
 	Control      *control
 	Cancellation *refund    `version:"4"`
 	Skip         *holdRange `version:"4"`
+
+	BatchedDecision *batchedDecision `version:"4"`
+}
+
+type decision struct {
+	Sequence uint64
+	Transfer transfer
+	Refusal  *reason
+}
+
+type batchedDecision struct {
+	Decision decision
+	Proof    batchProof
+}
+
+type batchProof struct {
+	Offset, RunLength, BatchSize uint32
+	Refusals                     refusalList
+	RecordHash                   tlog.Hash
+	Hashes                       []tlog.Hash
+}
+
+type refusalList struct {
+	encoding
+	Items []refusalAtOffset
+}
+
+type refusalAtOffset struct {
+	Offset uint32
+	Reason reason
+}
+
+// getDecision returns the fields of a Decision or a BatchedDecision, or nil.
+func (e event) getDecision() *decision {
+	if e.BatchedDecision != nil {
+		return &e.BatchedDecision.Decision
+	}
+	return e.Decision
 }
 
 type holdRange struct {
@@ -245,6 +279,7 @@ type directoryChange struct {
 }
 
 type transfer struct {
+	encoding
 	ID                          [16]byte
 	DebitAccount, CreditAccount account
 	Amount                      amount
@@ -488,10 +523,7 @@ type outcomeParcel struct {
 	encoding
 	FirstSequence uint64
 	Count         uint32
-	Refusals      []struct {
-		Offset uint32
-		Reason reason
-	}
+	Refusals      []refusalAtOffset
 }
 
 type cut []*certifiedHead
@@ -616,8 +648,9 @@ type parcelProof struct {
 
 type headTree struct {
 	enum
-	Blocks *struct{}
-	Stream *streamName
+	Blocks      *struct{}
+	Stream      *streamName
+	Checkpoints *struct{}
 }
 
 type streamName struct {
@@ -634,6 +667,7 @@ func (holdParcel) getTag() byte    { return 8 }
 func (outcomeParcel) getTag() byte { return 9 }
 func (receipt) getTag() byte       { return 10 }
 func (transferProof) getTag() byte { return 11 }
+func (transfer) getTag() byte      { return 27 }
 func (statement) getTag() byte     { return 33 }
 func (challenge) getTag() byte     { return 35 }
 func (witness) getTag() byte       { return 36 }

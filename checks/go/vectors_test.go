@@ -75,7 +75,7 @@ func loadTrustRoot(t *testing.T, directory string) *trustRoot {
 func checkVerdicts(t *testing.T, fileName string, verify func(*testing.T, *trustRoot, vector) error) {
 	var vectors []vector
 	readJSONFile(t, filepath.Join(vectorDirectory, fileName), &vectors)
-	for _, extraName := range []string{"cancellations.json", "readmissions.json", "concealment.json"} {
+	for _, extraName := range []string{"cancellations.json", "readmissions.json", "concealment.json", "batches.json"} {
 		var extraVectors []vector
 		readJSONFile(t, filepath.Join(vectorDirectory, extraName), &extraVectors)
 		for _, v := range extraVectors {
@@ -113,6 +113,24 @@ func TestValueVectors(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEveryVariantOfTheVectorsIsDecoded(t *testing.T) {
+	var vectors []vector
+	readJSONFile(t, filepath.Join(vectorDirectory, "variants.json"), &vectors)
+	requireEqual(t, "the presence of vectors", len(vectors) > 0, true)
+	for _, v := range vectors {
+		t.Run(v.Name, func(t *testing.T) {
+			target := map[string]taggedValue{
+				"Event": &event{}, "Checkpoint": &checkpoint{}, "HoldParcel": &holdParcel{},
+				"OutcomeParcel": &outcomeParcel{}, "Receipt": &receipt{},
+				"TransferProof": &transferProof{}, "Evidence": &evidence{},
+			}[v.Type]
+			data, err := hex.DecodeString(v.Bytes)
+			requireSuccess(t, err)
+			requireSuccess(t, decodeValue(data, target))
+		})
+	}
 }
 
 func TestRangeProofVectors(t *testing.T) {

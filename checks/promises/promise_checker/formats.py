@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeVar
 from uuid import UUID
 
 from .iso20022 import remove_summary
-from .merkle import EvidenceError, hash_leaf
+from .merkle import EvidenceError, compute_range_root, hash_leaf
 from .money import CURRENCIES_BY_NUMBER
 
 T = TypeVar("T")
@@ -18,6 +18,8 @@ LATEST_VERSION = 4
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
+DECISION_BATCH_TAG, TRANSFER_TAG = 26, 27
+MAX_BATCH_SIZE = 256
 # The reasons that follow those of version 1, in order, with their versions.
 REASON_VERSIONS = {
     "channel_stopped": 3,
@@ -49,11 +51,16 @@ REQUEST_KINDS = (
     *("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer"),
     *("cancel", "attributed"),
 )
-EVENT_KINDS = ("request", "decision", "release", "refund", "control", "cancellation")
+EVENT_KINDS = (
+    *("request", "decision", "release", "refund", "control", "cancellation"),
+    *("skip", "batched_decision"),
+)
 ADMIN_ACTIONS = {0: "set_link_settings", 1: "limit_drain", 2: "resume_drain", 14: "set_suspension"}
 LINK_SETTING_COUNT = 10
 # The size of `holds` in a region's own channel, if the head has a salt or a commitment.
 SALT_MARKER, COMMITMENT_MARKER = 2**64 - 1, 2**64 - 2
+# It precedes the summary of readmissions in a head.
+READMISSION_MARKER = 2**64 - 1
 FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
 TOTAL_NAMES = ("issued", "redeemed", "available", "held")
 
@@ -129,12 +136,32 @@ class Header(NamedTuple):
 
 
 class ChainedEvent(NamedTuple):
-    """An event with its block."""
+    """An event with its block. `hash` is its leaf, which the decisions of a batch can share."""
 
     header: Header
     position: Position
     event: Event
     hash: bytes
+
+
+class BatchProof(NamedTuple):
+    """Leads from a run of decisions to the leaf that their batch shares."""
+
+    offset: int
+    run_length: int
+    batch_size: int
+    refusals: list[tuple[int, str]]
+    record_hash: bytes
+    hashes: list[bytes]
+
+
+class DecodedEvent(NamedTuple):
+    """An event with the parts that determine its leaf."""
+
+    event: Event
+    hash: bytes
+    transfer_hash: bytes | None  # Only in a decision.
+    batch_proof: BatchProof | None
 
 
 class Channel(NamedTuple):
@@ -233,6 +260,53 @@ def hash_value(tag: int, fields: bytes, version: int = VERSION) -> bytes:
     return hash_leaf(bytes([tag, version]) + fields)
 
 
+def chain_events(
+    header: Header, first_index: int, events: Sequence[DecodedEvent]
+) -> list[ChainedEvent]:
+    """Return consecutive `events` of the block with `header`, each with its leaf."""
+    leaves: list[bytes] = []
+    while (start := len(leaves)) < len(events):
+        if proof := events[start].batch_proof:
+            run = events[start : start + proof.run_length]
+            leaves += [_compute_shared_leaf(proof, run, first_index + start)] * len(run)
+        else:
+            leaves.append(events[start].hash)
+    return [
+        ChainedEvent(header, Position(header.height, index), decoded.event, leaf)
+        for index, (decoded, leaf) in enumerate(zip(events, leaves, strict=True), first_index)
+    ]
+
+
+def _compute_shared_leaf(proof: BatchProof, run: Sequence[DecodedEvent], index: int) -> bytes:
+    """Return the hash of the `DecisionBatch` of `run`, which starts at `index` in its block."""
+    offsets = [offset for offset, _ in proof.refusals]
+    if (
+        proof.batch_size > MAX_BATCH_SIZE
+        or not 1 <= proof.run_length == len(run)
+        or offsets != sorted({offset for offset in offsets if offset < proof.batch_size})
+        or proof.offset > min(index, run[0].event.sequence)
+    ):
+        raise EvidenceError(f"{proof} does not fit {len(run)} events from index {index}")
+    first_sequence, reasons = run[0].event.sequence - proof.offset, dict(proof.refusals)
+    transfer_hashes = []
+    for offset, (event, _, transfer_hash, own_proof) in enumerate(run, proof.offset):
+        if (
+            transfer_hash is None
+            or (own_proof and offset > proof.offset)
+            or (event.sequence, event.reason) != (first_sequence + offset, reasons.get(offset))
+        ):
+            raise EvidenceError(f"{event} is not the decision at offset {offset} of {proof}")
+        transfer_hashes.append(transfer_hash)
+    fields = [
+        *map(encode_integer, (index - proof.offset, first_sequence, proof.batch_size)),
+        compute_range_root(transfer_hashes, proof.offset, proof.hashes, proof.batch_size),
+        encode_integer(len(proof.refusals)),
+        *(encode_integer(it) + encode_integer(REASONS.index(name)) for it, name in proof.refusals),
+        proof.record_hash,
+    ]
+    return hash_value(DECISION_BATCH_TAG, b"".join(fields), 4)
+
+
 # A run indexes its record several times, and decoding is most of that work.
 @cache
 def decode_receipt(text: str, regions: tuple[str, ...]) -> Receipt:
@@ -240,10 +314,7 @@ def decode_receipt(text: str, regions: tuple[str, ...]) -> Receipt:
     reader = _Reader(text, RECEIPT_TAG, regions)
     header, signature = reader.read_header(), reader.read_signature()
     first_index = reader.read_integer()
-    events = [
-        ChainedEvent(header, Position(header.height, index), event, leaf)
-        for index, (event, leaf) in enumerate(reader.read_list(reader.read_event), first_index)
-    ]
+    events = chain_events(header, first_index, reader.read_list(reader.read_event))
     return reader.finish_value(
         Receipt(header, signature, events, reader.read_path(), reader.data[1])
     )
@@ -284,6 +355,10 @@ class _Reader:
     def record_version(self, version: int) -> None:
         """Record that `version` introduced the variant that was just read."""
         self.later_variants.append((self.offset - 1, version))
+
+    def reject_unsent_value(self, message: str) -> None:
+        """Reject a well-formed value that the workload does not send."""
+        raise EvidenceError(message)
 
     def get_version_since(self, start: int) -> int:
         versions = (version for offset, version in self.later_variants if offset >= start)
@@ -420,12 +495,14 @@ class _Reader:
             _message_and_content_digests = self.read_bytes(16)
             origin = (self.read_optional(self.read_integer), self.read_bool(), self.read_integer())
             if origin != (None, False, 0):
-                raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
+                self.reject_unsent_value(f"{transfer_id} has the date and flags {origin}")
         return end_to_end_id
 
     def read_payment(self, expected_type: str, expected_uetr: str | None) -> str:
         """Return the `EndToEndId`. The workload's messages have no other id but the UETR."""
         message_type = self.read_variant(("pacs.008", "pacs.009", "pacs.004"))
+        if message_type == "pacs.004":
+            self.record_version(4)
         end_to_end_id = self.read_string()
         other_ids = [self.read_optional(self.read_string) for _ in range(2)]
         uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
@@ -435,7 +512,7 @@ class _Reader:
             None,
             expected_uetr,
         ):
-            raise EvidenceError(f"the {expected_type} {expected_uetr} is recorded with {actual}")
+            self.reject_unsent_value(f"the {expected_type} {expected_uetr} has {actual}")
         _rejection_code = self.read_optional(self.read_string)
         return end_to_end_id
 
@@ -497,15 +574,18 @@ class _Reader:
             case kind:
                 return Event(kind, request)
 
-    def read_event(self) -> tuple[Event, bytes]:
-        start = self.offset
+    def read_event(self) -> DecodedEvent:
+        start, transfer_hash, batch_proof = self.offset, None, None
         match self.read_variant(EVENT_KINDS):
             case "request":
                 event = self.read_request_event()
-            case "decision":
-                sequence, transfer = self.read_integer(), self.read_transfer()
+            case "decision" | "batched_decision" as kind:
+                sequence, transfer_start = self.read_integer(), self.offset
+                transfer = self.read_transfer()
+                transfer_hash = self.hash_since(transfer_start, TRANSFER_TAG)
                 reason = self.read_optional(self.read_reason)
                 event = Event("refusal" if reason else "credit", transfer, reason, sequence)
+                batch_proof = None if kind == "decision" else self.read_batch_proof()
             case "release":
                 event = Event(
                     "release",
@@ -513,19 +593,25 @@ class _Reader:
                     sequence=self.read_integer(),
                     count=self.read_integer(),
                 )
-            case "control":
-                raise EvidenceError("no receipt or proof has a control event")
+            case "control" | "skip" as kind:
+                raise EvidenceError(f"no receipt or proof has a {kind} event")
             case kind:
                 if kind == "cancellation":
                     self.record_version(4)
                 sequence, transfer = self.read_integer(), self.read_transfer()
                 event = Event(kind, transfer, self.read_reason(), sequence)
-        return event, self.hash_since(start, EVENT_TAG)
+        return DecodedEvent(event, self.hash_since(start, EVENT_TAG), transfer_hash, batch_proof)
+
+    def read_batch_proof(self) -> BatchProof:
+        offset, run_length, batch_size = (self.read_integer() for _ in range(3))
+        self.record_version(4)
+        refusals = self.read_list(lambda: (self.read_integer(), self.read_reason()))
+        record_hash, hashes = self.read_hash(), self.read_path()
+        return BatchProof(offset, run_length, batch_size, refusals, record_hash, hashes)
 
     def read_step(self) -> Step:
-        (event, leaf), index, event_path = self.read_event(), self.read_integer(), self.read_path()
-        header = self.read_header()
-        chained = ChainedEvent(header, Position(header.height, index), event, leaf)
+        event, index, event_path = self.read_event(), self.read_integer(), self.read_path()
+        [chained] = chain_events(self.read_header(), index, [event])
         return Step(chained, event_path, self.read_path())
 
     def read_outcome(self) -> OutcomeProof:
@@ -572,10 +658,21 @@ class _Reader:
     def read_tally(self) -> tuple[int, int]:
         return self.read_integer(), self.read_integer()
 
+    def skip_readmission_summary(self) -> None:
+        self.record_version(4)
+        for _ in range(self.read_integer()):
+            _region, _epoch = self.read_region(), self.read_integer()
+            _base, _start_height = self.read_tree_head(), self.read_integer()
+        self.read_sums(lambda: self.read_by_currency(("shortfall",), self.read_tally))
+        self.read_list(lambda: (self.read_region(), self.read_integer()))
+
     def read_head(self) -> Head:
         start, self.sum_ranges, self.markers = self.offset, [], []
         region, blocks = self.read_region(), self.read_tree_head()
-        _time_ms, _accounts_height = self.read_integer(), self.read_integer()
+        _time_ms = self.read_integer()
+        if self.read_integer() == READMISSION_MARKER:
+            self.skip_readmission_summary()
+            _accounts_height = self.read_integer()
         totals = self.read_sums(lambda: self.read_by_currency(TOTAL_NAMES, self.read_integer))
         channels = dict(zip(self.regions, self.read_list(self.read_channel), strict=True))
         checkpoints, is_concealed = self.read_tree_head(), False

@@ -29,6 +29,17 @@ def verify_range(
 
     For one leaf, `path` is the RFC 6962 audit path.
     """
+    if (computed_root := compute_range_root(leaves, first_index, path, size)) != root:
+        raise EvidenceError(
+            f"{len(leaves)} leaves from index {first_index} of {size} "
+            f"give root {computed_root.hex()}, expected {root.hex()}"
+        )
+
+
+def compute_range_root(
+    leaves: Sequence[bytes], first_index: int, path: Sequence[bytes], size: int
+) -> bytes:
+    """Return the root of the tree with `size` in which `leaves` start at `first_index`."""
     end_index = first_index + len(leaves)
     description = f"leaves {first_index}..{end_index} of {size}"
     if not first_index < end_index <= size:
@@ -55,5 +66,4 @@ def verify_range(
     computed_root = compute_subtree(0, size)
     if next(siblings, None) is not None:
         raise EvidenceError(f"the path for {description} is too long")
-    if computed_root != root:
-        raise EvidenceError(f"{description} give root {computed_root.hex()}, expected {root.hex()}")
+    return computed_root

@@ -25,6 +25,8 @@ pub enum AuditError {
     InvalidCheckpoint { number: u64, cause: CutError },
     #[error("step {step}: the event is not in its block: {cause}")]
     EventPath { step: usize, cause: ProofError },
+    #[error("step {step}: {cause}")]
+    BatchProof { step: usize, cause: zledger_types::InvalidBatchProof },
     #[error("step {step}: the block is not under its region's head in the checkpoint: {cause}")]
     HeaderPath { step: usize, cause: ProofError },
     #[error("checkpoint {number} is not an earlier leaf under the root: {cause}")]

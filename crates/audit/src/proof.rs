@@ -7,7 +7,7 @@ use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
 use zledger_types::{
     ChannelSummary, Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof,
-    TransferProof, TreeHead, get_unix_ms,
+    TransferProof, TreeHead, compute_event_leaves, get_unix_ms,
 };
 
 use crate::AuditError;
@@ -95,7 +95,9 @@ fn has_concealed_sums(cut: &Cut) -> bool {
 
 pub(crate) fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
     let EventProof { event, index, event_path, header, header_path } = proof;
-    verify_inclusion(&event.compute_hash(), (*index).into(), event_path, &header.events)
+    let leaves = compute_event_leaves(std::slice::from_ref(event), *index)
+        .map_err(|cause| AuditError::BatchProof { step, cause })?;
+    verify_inclusion(&leaves[0], (*index).into(), event_path, &header.events)
         .map_err(|cause| AuditError::EventPath { step, cause })?;
     let blocks = cut.get_head(header.region).map(|head| head.blocks).unwrap_or_default();
     verify_inclusion(&header.compute_hash(), get_leaf_index(header.height), header_path, &blocks)

@@ -40,16 +40,6 @@ OMITTED_PROPERTIES = {
     "MemberSets": {"members", "region"},
     "StatementPage": {"direction"},
 }
-# The SDK revokes no credential and changes no identifier, and no receipt has a refund or a
-# cancellation that was too late.
-REASONS_WITHOUT_RECEIPT = {
-    "self_revocation",
-    "role_mismatch",
-    "identifier_in_use",
-    "channel_stopped",
-    "too_late",
-    "unknown",
-}
 
 Run = Future[subprocess.CompletedProcess[str]]
 
@@ -141,7 +131,5 @@ def test_models_have_the_properties_of_their_schemas(schemas: dict[str, Any]) ->
 
 
 def test_receipts_can_have_each_reason_of_a_request_or_decision(schemas: dict[str, Any]) -> None:
-    reasons = dict(enumerate(schemas["Reason"]["enum"]))
-    assert {index: reasons[index] for index in REASONS} == REASONS
-    assert set(reasons.values()) - set(REASONS.values()) == REASONS_WITHOUT_RECEIPT
+    assert schemas["Reason"]["enum"] == [*REASONS, "unknown"]
     assert schemas["OutcomeStatus"]["enum"] == list(models.Status)

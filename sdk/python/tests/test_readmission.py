@@ -118,7 +118,7 @@ def test_feed_statuses_and_proofs_of_a_readmitted_region(
 
 
 def test_refusal_that_repeats_the_refund_of_a_closure_is_decoded() -> None:
-    accounts, amount, currency = [1, 1, 0, 1], 100, 1
+    accounts, amount, currency = [1, 1, 0, 1], 100, 8
     transfer = [*bytes(16), *accounts, amount, currency, 0, 0]
     reader = Reader(bytes([1, 0, *transfer, 1, 15]))
     event = EventDecoder(reader, ["sg", "fra"]).read_event()

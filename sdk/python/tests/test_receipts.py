@@ -32,7 +32,12 @@ def load_vectors(name: str) -> list[Any]:
     return list(json.loads((VECTOR_DIRECTORY / name).read_bytes()))
 
 
-RECEIPTS = {vector["name"]: vector for vector in load_vectors("receipts.json")}
+RECEIPTS = {vector["name"]: vector for vector in load_vectors("receipts.json")} | {
+    vector["name"]: vector
+    for name in ("batches.json", "cancellations.json")
+    for vector in load_vectors(name)
+    if vector["file"] == "receipts.json"
+}
 
 
 @pytest.mark.parametrize("name", RECEIPTS)
@@ -71,8 +76,15 @@ def test_range_proof_vectors() -> None:
         assert (root.hex() == vector["tree"]["root"]) == vector["valid"], vector["name"]
 
 
-def test_every_changed_byte_and_length_is_refused() -> None:
-    data = base64.b64decode(RECEIPTS["three events"]["receipt"])
+def test_events_with_a_shared_leaf_are_ordinary_decisions() -> None:
+    events = verify_receipt(RECEIPTS["inner run"]["receipt"], TRUST_ROOT).events
+    credit, refusal = (True, Status.SETTLED, None), (True, Status.REFUNDED, "account_not_found")
+    assert [(it.is_decision, it.status, it.reason) for it in events] == [credit, refusal] * 2
+
+
+@pytest.mark.parametrize("name", ["three events", "runs of two adjacent batches"])
+def test_every_changed_byte_and_length_is_refused(name: str) -> None:
+    data = base64.b64decode(RECEIPTS[name]["receipt"])
     variants = [data + b"\0", *(data[:length] for length in range(len(data)))]
     for index, byte in enumerate(data):
         variants += [data[:index] + bytes([byte ^ bit]) + data[index + 1 :] for bit in (1, 128)]

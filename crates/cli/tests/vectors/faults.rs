@@ -145,6 +145,13 @@ fn list_alarms(history: &History, honest: &MemoryTree, forked: &MemoryTree) -> C
     let (channel_batch, empty) =
         (history.get_channel_batch(SG, Stream::Holds), HoldBatch::default());
     let with_empty = resign(&old, &|head| head.channels[1].holds.root = empty.compute_hash());
+    let fork_checkpoints = |tree: &MemoryTree| {
+        let Ok(prefix) = zledger_merkle::compute_tree_head(honest, 2);
+        let first = resign(&old, &|head| head.checkpoints = prefix);
+        let second = resign(&new, &|head| head.checkpoints = tree.head());
+        let Ok(proof) = PrefixProof::create(tree, 2, 4);
+        create(Fork, &[&first, &second], Some(AlarmProof::Prefix(Tree::Checkpoints, proof)))
+    };
     vec![
         ("two heads at one height", Some("fork"), create(Fork, &[&new, &forked_head], None)),
         ("the same head twice", None, create(Fork, &[&new, &new], None)),
@@ -173,5 +180,7 @@ fn list_alarms(history: &History, honest: &MemoryTree, forked: &MemoryTree) -> C
             create(InvalidHead, &[&with_empty], prove_channel_batch(&empty.encode())),
         ),
         ("valid parcel", None, create(InvalidHead, &[&old], prove_channel_batch(channel_batch))),
+        ("head with other checkpoints", Some("fork"), fork_checkpoints(forked)),
+        ("head with the same checkpoints", None, fork_checkpoints(honest)),
     ]
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_merkle::{MemoryTree, prove_inclusion, prove_range};
-use zledger_state::{Ledger, MemoryOutbox};
+use zledger_state::{BlockResults, Ledger, MemoryOutbox};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::*;
@@ -40,6 +40,7 @@ pub struct RegionHistory {
     pub headers: Vec<BlockHeader>,
     /// By block.
     pub events: Vec<Vec<Event<'static>>>,
+    blocks: Vec<(Block, BlockResults)>,
 }
 
 pub fn build_tree<T: Format>(values: &[T]) -> MemoryTree {
@@ -135,6 +136,7 @@ impl History {
             outbox: MemoryOutbox::default(),
             headers: Vec::new(),
             events: Vec::new(),
+            blocks: Vec::new(),
         });
         Self { genesis, regions, checkpoints: Vec::new() }
     }
@@ -177,6 +179,7 @@ impl History {
         execution.results.visit_events(&block, |event| events.push(event.into_owned()));
         history.headers.push(execution.header);
         history.events.push(events);
+        history.blocks.push((block, execution.results));
         self.certify_head(execution.signing_point.unwrap().head)
     }
 
@@ -217,15 +220,17 @@ impl History {
 
     pub fn create_receipt(&self, region: RegionId, height: u64, indexes: Range<u32>) -> Receipt {
         let history = &self.regions[region.index()];
-        let (header, events) =
-            (history.headers[height as usize - 1], &history.events[height as usize - 1]);
+        let (header, (block, results)) =
+            (history.headers[height as usize - 1], &history.blocks[height as usize - 1]);
+        let tree = MemoryTree::from_leaves(results.list_leaves(block, 0..u32::MAX));
+        let events = results.list_proven_events(block, indexes.clone());
         let range = indexes.start.into()..indexes.end.into();
-        let Ok(proof) = prove_range(&build_tree(events), range, header.events.size);
+        let Ok(proof) = prove_range(&tree, range, header.events.size);
         Receipt {
             header,
             signature: self.create_signer(region, 1).sign(header.compute_hash()),
             first_index: indexes.start,
-            events: events[indexes.start as usize..indexes.end as usize].to_vec(),
+            events: events.into_iter().map(Event::into_owned).collect(),
             proof,
         }
     }

@@ -4,6 +4,7 @@
 //! After a deliberate change of a format, update `docs/formats.md` and regenerate the files with
 //! `ZLEDGER_UPDATE_VECTORS=1 cargo test -p zledger --test vectors`.
 
+mod batches;
 mod cancellations;
 mod concealment;
 mod evidence;
@@ -13,6 +14,7 @@ mod members;
 mod proofs;
 mod readmissions;
 mod values;
+mod variants;
 
 use std::fs;
 use std::path::Path;
@@ -132,6 +134,17 @@ fn cancellations_are_pinned() {
 #[test]
 fn readmissions_are_pinned() {
     assert_vectors("readmissions.json", readmissions::list_vectors, cancellations::check_vector);
+}
+
+#[test]
+fn batches_are_pinned() {
+    assert_vectors("batches.json", |_| batches::list_vectors(), cancellations::check_vector);
+}
+
+/// The tests of `checks/go`, `checks/promises` and the Python SDK decode this file.
+#[test]
+fn every_variant_is_pinned() {
+    assert_file_equals("variants.json", &variants::list_vectors());
 }
 
 #[test]

@@ -21,6 +21,7 @@ const MAX_LISTED_ERRORS: usize = 30;
 struct Sample {
     version: ProtocolVersion,
     hash: String,
+    bytes: Vec<u8>,
     /// Whether `version` must cover every variant of the sample.
     is_shared: bool,
 }
@@ -40,6 +41,11 @@ impl FormatSamples {
     pub fn add_local<T: Format + DeserializeOwned>(mut self) -> Self {
         self.insert_samples::<T>(Vec::new(), false);
         self
+    }
+
+    /// Returns the path and the encoding of each sample.
+    pub fn into_encodings(self) -> BTreeMap<String, Vec<u8>> {
+        self.0.into_iter().map(|(path, sample)| (path, sample.bytes)).collect()
     }
 
     /// Panics unless every line of the file `name` is unchanged, and every further variant of a
@@ -91,9 +97,10 @@ impl FormatSamples {
         let name = format!("{:?}{}", T::TAG, steps.collect::<String>());
         let (value, source) =
             SampleSource::build_value::<T>(&path).unwrap_or_else(|error| panic!("{name}: {error}"));
-        T::decode_canonical(&value.encode()).unwrap_or_else(|error| panic!("{name}: {error}"));
+        let bytes = value.encode();
+        T::decode_canonical(&bytes).unwrap_or_else(|error| panic!("{name}: {error}"));
         let hash = value.compute_hash().to_string()[..12].to_owned();
-        let sample = Sample { version: value.get_version(), hash, is_shared };
+        let sample = Sample { version: value.get_version(), hash, bytes, is_shared };
         assert!(self.0.insert(name.clone(), sample).is_none(), "{name} is ambiguous");
         for enum_type in source.nested_enums {
             // A recursive enum is entered once more, and no further.

@@ -23,6 +23,8 @@ class Tag(IntEnum):
     BLOCK_HEADER = 5
     RECEIPT = 10
     SIGNED_DIGEST = 12
+    DECISION_BATCH = 26
+    TRANSFER = 27
     MEMBER_SET = 70
     ENDORSED_MEMBER_SET = 71
 

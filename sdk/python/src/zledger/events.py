@@ -7,8 +7,9 @@ from decimal import Decimal
 from typing import cast
 from uuid import UUID
 
+from ._batches import BATCH_VERSION, BatchProof, Decision
 from ._currencies import CURRENCIES
-from ._encoding import Reader
+from ._encoding import Reader, Tag
 from .errors import InvalidReceiptError
 from .models import Iso20022Payment, ReturnLink, Status
 
@@ -16,25 +17,30 @@ MAX_MINOR_UNITS = 10**18
 ACCOUNT_NUMBER_LIMIT = 10**14
 REGION_LIMIT = 8
 EPOCH = datetime.fromtimestamp(0, UTC)
-# The other reasons occur in no client's receipt.
-REASONS = {
-    0: "insufficient_funds",
-    1: "account_not_found",
-    2: "account_closed",
-    3: "account_frozen",
-    4: "currency_mismatch",
-    5: "deadline_expired",
-    6: "account_not_empty",
-    7: "supply_cap_exceeded",
-    8: "invalid_command",
-    9: "credential_revoked",
-    12: "bank_not_found",
-    14: "home_region_mismatch",
-    15: "channel_stopped",
-    16: "cancelled",
-    18: "bank_suspended",
-    19: "exceeds_original",
+# Each reason with the version that introduced it, in the order of their numbers.
+REASON_VERSIONS = {
+    "insufficient_funds": 1,
+    "account_not_found": 1,
+    "account_closed": 1,
+    "account_frozen": 1,
+    "currency_mismatch": 1,
+    "deadline_expired": 1,
+    "account_not_empty": 1,
+    "supply_cap_exceeded": 1,
+    "invalid_command": 1,
+    "credential_revoked": 1,
+    "self_revocation": 1,
+    "role_mismatch": 1,
+    "bank_not_found": 1,
+    "identifier_in_use": 1,
+    "home_region_mismatch": 1,
+    "channel_stopped": 3,
+    "cancelled": 4,
+    "too_late": 4,
+    "bank_suspended": 4,
+    "exceeds_original": 4,
 }
+REASONS = tuple(REASON_VERSIONS)
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
 COMMAND_OPERATIONS = ("change_directory", "suspend_bank", "resume_bank")
 
@@ -84,11 +90,19 @@ class EventDecoder:
         self._payment: Iso20022Payment | None = None
         self._return_link: ReturnLink | None = None
         self._credential: str | None = None
+        self.decisions: list[Decision | None] = []
+        """For each event so far, what a shared leaf covers of it, if it is a decision."""
 
     def read_event(self) -> Event:
-        """Read a `Request`, `Decision` or `Cancellation`. No reply has a receipt for another."""
+        """Read a request, a decision or a cancellation. No reply has a receipt for another."""
         self._payment = self._return_link = self._credential = None
-        readers = {0: self._read_request_event, 1: self._read_decision, 5: self._read_cancellation}
+        self.decisions.append(None)
+        readers: Mapping[int, Callable[[], Event]] = {
+            0: self._read_request_event,
+            1: lambda: self._read_decision(has_proof=False),
+            5: self._read_cancellation,
+            7: lambda: self._read_decision(has_proof=True),
+        }
         event = self._reader.read_variant(readers)()
         if self._payment or self._return_link:
             return replace(event, payment=self._payment, return_of=self._return_link)
@@ -143,11 +157,29 @@ class EventDecoder:
             5: lambda: ("bulk_issuance", self._read_bulk_issuance() | fields),
         }
 
-    def _read_decision(self) -> Event:
-        self._reader.read_integer()
-        fields, refusal = self._read_transfer(), self._reader.read_optional(self._read_reason)
+    def _read_decision(self, *, has_proof: bool) -> Event:
+        sequence = self._reader.read_integer()
+        fields, transfer_hash = self._reader.read_hashed(Tag.TRANSFER, self._read_transfer)
+        refusal = self._reader.read_optional(self._read_reason)
+        reason_number = REASONS.index(refusal) if refusal else None
+        proof = self._read_batch_proof() if has_proof else None
+        self.decisions[-1] = Decision(sequence, transfer_hash, reason_number, proof)
         status = Status.REFUNDED if refusal else Status.SETTLED
         return Event("transfer", fields, status, refusal, is_decision=True)
+
+    def _read_batch_proof(self) -> BatchProof:
+        reader = self._reader
+        reader.raise_version(BATCH_VERSION)
+        return BatchProof(
+            offset=reader.read_integer(32),
+            run_length=reader.read_integer(32),
+            batch_size=reader.read_integer(32),
+            refusals=reader.read_list(
+                lambda: (reader.read_integer(32), REASONS.index(self._read_reason()))
+            ),
+            record_hash=reader.read_hash(),
+            hashes=reader.read_list(reader.read_hash),
+        )
 
     def _read_cancellation(self) -> Event:
         self._reader.raise_version(4)
@@ -266,10 +298,7 @@ class EventDecoder:
 
     def _read_reason(self) -> str:
         reason = self._reader.read_variant(REASONS)
-        if reason in ("cancelled", "bank_suspended", "exceeds_original"):
-            self._reader.raise_version(4)
-        elif reason == "channel_stopped":
-            self._reader.raise_version(3)
+        self._reader.raise_version(REASON_VERSIONS[reason])
         return reason
 
 

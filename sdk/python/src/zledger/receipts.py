@@ -14,6 +14,7 @@ from os import PathLike
 from pathlib import Path
 from typing import BinaryIO
 
+from ._batches import compute_event_leaves
 from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
 from .events import Event, EventDecoder, read_block_time
@@ -53,7 +54,8 @@ def verify_receipt(encoded: str, trust_root: TrustRoot) -> Receipt:
         decoder = EventDecoder(reader, trust_root.region_names)
         pairs = reader.read_list(lambda: reader.read_hashed(Tag.EVENT, decoder.read_event))
         proof = reader.read_list(reader.read_hash)
-    leaves, events = [leaf for _, leaf in pairs], [event for event, _ in pairs]
+    hashes, events = [it for _, it in pairs], [event for event, _ in pairs]
+    leaves = compute_event_leaves(hashes, decoder.decisions, first_index)
     if compute_range_root(leaves, first_index, proof, header.event_count) != header.event_root:
         raise InvalidReceiptError(f"the events are not in block {header.height}")
     trust_root.verify_signature(header.region, header.height, digest, signature)
