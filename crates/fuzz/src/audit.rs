@@ -123,7 +123,7 @@ fn read_history(cluster: &mut Cluster, index: usize) -> RegionHistory {
 fn rebuild_chain(history: &mut RegionHistory, mut previous: Hash) {
     let mut headers = MemoryTree::default();
     for ExportedBlock { header, events } in &mut history.blocks {
-        let leaves = events.iter().map(Event::compute_hash).collect();
+        let leaves = zledger_types::compute_event_leaves(events, 0).unwrap_or_default();
         (header.previous, header.events) = (previous, MemoryTree::from_leaves(leaves).head());
         previous = header.compute_hash();
         headers.push(previous);

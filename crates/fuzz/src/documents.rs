@@ -10,7 +10,7 @@ use serde_json::Value;
 use zledger_audit::{verify_proof_document, verify_reply};
 use zledger_merkle::{Hash, MemoryTree, TreeHead, prove_inclusion};
 use zledger_types::encoding::Format;
-use zledger_types::{Currency, Event, Receipt, TransferProof};
+use zledger_types::{Currency, Receipt, TransferProof, compute_event_leaves};
 
 use crate::cluster::Cluster;
 use crate::edit::{Edits, select_item};
@@ -73,7 +73,7 @@ pub fn verify_receipts((selector, part, edits): (u8, Part, Edits)) {
         let pointer = if document["receipt"].is_null() { "/receipts/0" } else { "/receipt" };
         let field = document.pointer_mut(pointer).unwrap();
         let Some(mut receipt) = edit_evidence::<Receipt>(field, &edits) else { return };
-        let leaves = receipt.events.iter().map(Event::compute_hash).collect();
+        let leaves = compute_event_leaves(&receipt.events, receipt.first_index).unwrap_or_default();
         (receipt.header.events, receipt.proof) = (MemoryTree::from_leaves(leaves).head(), vec![]);
         receipt.signature = FIXTURE.signer.sign(receipt.header.compute_hash());
         *field = BASE64_STANDARD.encode(receipt.encode()).into();
@@ -116,7 +116,8 @@ pub fn edit_document<T: DeserializeOwned>(
 fn rebuild_trees(proof: &mut TransferProof) -> Hash {
     for step in &mut proof.steps {
         (step.index, step.event_path) = (0, Vec::new());
-        step.header.events = TreeHead { size: 1, root: step.event.compute_hash() };
+        let leaves = compute_event_leaves(std::slice::from_ref(&step.event), 0);
+        step.header.events = MemoryTree::from_leaves(leaves.unwrap_or_default()).head();
     }
     for certified in proof.checkpoint.cut.0.iter_mut().flatten() {
         let head = &mut Arc::make_mut(certified).head;

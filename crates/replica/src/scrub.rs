@@ -314,6 +314,7 @@ fn verify_next_block(
     let header = match &stored {
         Some(stored) => {
             stored.get_tree()?;
+            stored.report_invalid_roots();
             stored.verify_time_and_seal(chain.time_ms)?;
             stored.record.header
         }

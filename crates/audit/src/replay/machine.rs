@@ -122,14 +122,18 @@ impl Machine {
             format!("block {height} has a request after a command")
         })?;
         for (index, event) in block.events.iter().enumerate() {
-            self.apply_event(genesis, event, spill).map_err(|fault| match fault {
-                Fault::Rule(cause) => {
-                    let transfer =
-                        event.get_transfer().map(|transfer| format!(" (transfer {})", transfer.id));
-                    let transfer = transfer.unwrap_or_default();
-                    Fault::Rule(format!("block {height}, event {index}{transfer}: {cause}"))
+            let result = self.check_batch_proof(&block.events[index..]);
+            result.and_then(|()| self.apply_event(genesis, event, spill)).map_err(|fault| {
+                match fault {
+                    Fault::Rule(cause) => {
+                        let transfer = event
+                            .get_transfer()
+                            .map(|transfer| format!(" (transfer {})", transfer.id));
+                        let transfer = transfer.unwrap_or_default();
+                        Fault::Rule(format!("block {height}, event {index}{transfer}: {cause}"))
+                    }
+                    fault => fault,
                 }
-                fault => fault,
             })?;
             if let Event::Control(control) = event
                 && let Control::RecordFinalHead(certified) = &**control
@@ -232,6 +236,24 @@ impl Machine {
             channels: self.channels.iter().map(Channel::summarize).collect(),
             checkpoints: self.global_log.tree.head(),
         }
+    }
+
+    /// If the first of `events` starts a run with a shared leaf, requires that run to be a whole
+    /// batch of one source. Otherwise a receipt could prove a decision that the export omits.
+    fn check_batch_proof(&self, events: &[Event]) -> Result<(), Fault> {
+        let [Event::Decision { transfer, batch_proof: Some(proof), .. }, ..] = events else {
+            return Ok(());
+        };
+        require_rule(self.administration.protocol_version >= ProtocolVersion::V4, || {
+            "decisions share a leaf before protocol version 4".into()
+        })?;
+        let source = transfer.debit_account.region();
+        let mut transfers = events.iter().take(proof.run_length as usize).map(Event::get_transfer);
+        let is_whole_batch = proof.run_length == proof.batch_size
+            && transfers.all(|it| it.is_some_and(|it| it.debit_account.region() == source));
+        require_rule(is_whole_batch, || {
+            "the decisions that share its leaf are not a whole batch of one source".into()
+        })
     }
 
     fn apply_event(

@@ -3,9 +3,9 @@
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::Scope;
 
-use zledger_merkle::{compute_root, hash_leaf};
+use zledger_merkle::compute_root;
 use zledger_types::encoding::Format;
-use zledger_types::{BlockPage, ExportedBlock, TreeHead};
+use zledger_types::{BlockPage, ExportedBlock, TreeHead, compute_event_leaves};
 
 use super::Fault;
 use crate::record_file::RecordFile;
@@ -63,16 +63,11 @@ fn verify_pages(
 }
 
 fn verify_event_trees(blocks: &[ExportedBlock]) -> Result<(), Fault> {
-    let (mut leaves, mut buffer) = (Vec::new(), Vec::new());
     for ExportedBlock { header, events } in blocks {
-        leaves.clear();
-        leaves.extend(events.iter().map(|event| {
-            buffer.clear();
-            event.encode_into(&mut buffer);
-            hash_leaf(&buffer)
-        }));
+        let height = header.height;
+        let leaves = compute_event_leaves(events, 0)
+            .map_err(|cause| Fault::Hash(format!("block {height}: {cause}")))?;
         if header.events != (TreeHead { size: leaves.len() as u64, root: compute_root(&leaves) }) {
-            let height = header.height;
             return Err(Fault::Hash(format!(
                 "the events of block {height} do not match its header"
             )));

@@ -104,7 +104,7 @@ impl Chain {
 }
 
 pub fn build_event_tree(block: &ExportedBlock) -> MemoryTree {
-    MemoryTree::from_leaves(block.events.iter().map(Format::compute_hash).collect())
+    MemoryTree::from_leaves(compute_event_leaves(&block.events, 0).unwrap())
 }
 
 fn create_key(region: RegionId, replica: u8) -> SigningKey {
@@ -206,8 +206,8 @@ struct ExecutingRegion {
 impl ExecutingRegion {
     fn execute_block(&mut self, block: &Block) {
         let execution = self.ledger.execute(block, &mut self.outbox).unwrap();
-        let mut events = Vec::new();
-        execution.results.visit_events(block, |event| events.push(event.into_owned()));
+        let events = execution.results.list_proven_events(block, 0..u32::MAX);
+        let events = events.into_iter().map(Event::into_owned).collect();
         self.chain.blocks.push(ExportedBlock { header: execution.header, events });
         self.chain
             .checkpoints

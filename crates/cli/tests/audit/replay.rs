@@ -912,3 +912,41 @@ fn ending_that_differs_from_its_verdict_is_a_finding() {
     let run = export_and_replay(chains);
     assert!(run.stdout.contains("no verdict states this ending of hold 625"), "{run:?}");
 }
+
+/// Activates version 4 in round 1, and packs each later batch of holds with a shared leaf.
+fn execute_packed_rounds() -> Vec<Chain> {
+    execute_edited_rounds(create_genesis(1), 4, |_, round, block| {
+        if round == 1 && !block.requests.is_empty() {
+            let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+            let (id, operator) = (TransferId([0xee; 16]), Default::default());
+            block
+                .requests
+                .insert(0, Request::Administer(AdminRequest { id, operator, action }.into()));
+        }
+        for command in &mut block.commands {
+            if let Command::DeliverHolds(source, holds) = command {
+                let packed = PackedHolds::new(holds.clone()).with_shared_leaf();
+                *command = Command::DeliverPackedHolds(*source, packed.into());
+            }
+        }
+    })
+}
+
+#[test]
+fn shared_leaves_are_replayed_only_as_whole_batches() {
+    let mut chains = execute_packed_rounds();
+    export_and_replay(chains.clone()).expect_success();
+
+    let is_run = |event: &Event| matches!(event, Event::Decision { batch_proof: Some(proof), .. } if proof.batch_size > 1);
+    let block = chains[0].blocks.iter_mut().find(|block| block.events.iter().any(is_run)).unwrap();
+    let index = block.events.iter().position(is_run).unwrap();
+    let Event::Decision { batch_proof: Some(proof), .. } = &mut block.events[index] else {
+        panic!()
+    };
+    // The leaf now covers a second decision, which the export omits.
+    (proof.run_length, proof.batch_size, proof.hashes) = (1, 2, vec![Hash::default()]);
+    proof.refusals.retain(|refusal| refusal.offset == 0);
+    chains[0].rehash_blocks();
+    let run = export_and_replay(chains);
+    assert!(run.stdout.contains("not a whole batch of one source"), "{run:?}");
+}

@@ -12,7 +12,8 @@ use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
 use zledger_types::{
-    Block, BlockHeader, Command, Event, Hash, QuarantineKind, Receipt, ReplicaSignature, Signer,
+    Block, BlockHeader, Command, Event, Hash, PackedHolds, QuarantineKind, Receipt,
+    ReplicaSignature, Signer, compute_event_leaves,
 };
 
 use super::event_path;
@@ -127,6 +128,60 @@ impl ExecutedBlock {
         event.ok_or_else(|| self.create_mismatch_error())
     }
 
+    /// Returns the events at `indexes` in the form that evidence needs. See
+    /// [`BlockResults::list_proven_events`].
+    pub fn list_proven_events(&self, indexes: Range<u32>) -> io::Result<Vec<Event<'static>>> {
+        if !self.may_share_leaves(&indexes) {
+            return indexes.map(|index| self.get_event(index).map(Event::into_owned)).collect();
+        }
+        let events = self.record.results.list_proven_events(&self.block, indexes.clone());
+        if events.len() != indexes.len() {
+            return Err(self.create_mismatch_error());
+        }
+        Ok(events.into_iter().map(Event::into_owned).collect())
+    }
+
+    /// Like [`Self::list_proven_events`], but fails if a batch proof does not lead to its leaf.
+    ///
+    /// That is no corruption: every replica has the same wrong root, so the error stops none.
+    pub fn list_verified_events(&self, indexes: Range<u32>) -> io::Result<Vec<Event<'static>>> {
+        let events = self.list_proven_events(indexes.clone())?;
+        if self.may_share_leaves(&indexes)
+            && compute_event_leaves(&events, indexes.start)
+                != Ok(self.record.results.list_leaves(&self.block, indexes))
+        {
+            return Err(io::Error::other(self.describe_invalid_root()));
+        }
+        Ok(events)
+    }
+
+    /// Logs an error if a leader has stored a root that is not that of its batch's transfers.
+    pub fn report_invalid_roots(&self) {
+        if self.list_packed_holds().any(|packed| !packed.has_valid_root()) {
+            tracing::error!("{}", self.describe_invalid_root());
+        }
+    }
+
+    fn describe_invalid_root(&self) -> String {
+        format!(
+            "block {} has a batch of holds whose transfer root is not that of its transfers, so \
+             its decisions cannot be proven",
+            self.height()
+        )
+    }
+
+    fn may_share_leaves(&self, indexes: &Range<u32>) -> bool {
+        indexes.end as usize > self.block.requests.len()
+            && self.list_packed_holds().any(PackedHolds::has_shared_leaf)
+    }
+
+    fn list_packed_holds(&self) -> impl Iterator<Item = &PackedHolds> {
+        self.block.commands.iter().filter_map(|command| match command {
+            Command::DeliverPackedHolds(_, packed) => Some(&**packed),
+            _ => None,
+        })
+    }
+
     /// Returns whether every event is known to match the header.
     pub fn has_tree(&self) -> bool {
         matches!(self.tree.get(), Some(Some(_)))
@@ -186,14 +241,12 @@ impl ExecutedBlock {
             } else {
                 self.prove_events(indexes.clone())?
             };
-            let first_index = indexes.start;
-            let events = indexes.map(|index| self.get_event(index).map(Event::into_owned));
             Ok(Receipt {
                 header,
                 proof,
                 signature: *self.signature.get_or_init(|| signer.sign(header.compute_hash())),
-                first_index,
-                events: events.collect::<io::Result<_>>()?,
+                first_index: indexes.start,
+                events: self.list_verified_events(indexes)?,
             })
         };
         ranges.iter().cloned().map(create_receipt).collect()

@@ -6,7 +6,6 @@
 
 use zledger_merkle::{MemoryTree, NodeSource, compute_root, prove_inclusion, verify_inclusion};
 use zledger_types::Hash;
-use zledger_types::encoding::Format;
 
 use super::ExecutedBlock;
 
@@ -25,18 +24,17 @@ pub(super) fn list_subtree_roots(tree: &MemoryTree, size: u64) -> Vec<Hash> {
 /// Returns the path of the event at `index`, or `None` if it does not lead to the header's root.
 pub(super) fn build_event_path(block: &ExecutedBlock, index: u64) -> Option<Vec<Hash>> {
     let events = block.record.header.events;
-    let mut tree = PartialTree {
-        subtree_roots: &block.record.subtree_roots,
-        subtrees: [index, events.size].map(|index| (index / SUBTREE_SIZE, Vec::new())),
+    let hash_subtree = |subtree_index: u64| {
+        let start = u32::try_from(subtree_index * SUBTREE_SIZE).unwrap_or(u32::MAX);
+        let indexes = start..start.saturating_add(SUBTREE_SIZE as u32);
+        (subtree_index, block.record.results.list_leaves(&block.block, indexes))
     };
-    block.visit_events(|index, event| {
-        let subtree_index = u64::from(index) / SUBTREE_SIZE;
-        if let Some((_, leaves)) =
-            tree.subtrees.iter_mut().find(|subtree| subtree.0 == subtree_index)
-        {
-            leaves.push(event.compute_hash());
-        }
-    });
+    let mut subtree_indexes = vec![index / SUBTREE_SIZE, events.size / SUBTREE_SIZE];
+    subtree_indexes.dedup();
+    let tree = PartialTree {
+        subtree_roots: &block.record.subtree_roots,
+        subtrees: subtree_indexes.into_iter().map(hash_subtree).collect(),
+    };
     let leaf = tree.get_node(0, index).ok().filter(|_| index < events.size)?;
     let path = prove_inclusion(&tree, index, events.size).ok()?;
     verify_inclusion(&leaf, index, &path, &events).is_ok().then_some(path)
@@ -45,7 +43,7 @@ pub(super) fn build_event_path(block: &ExecutedBlock, index: u64) -> Option<Vec<
 struct PartialTree<'a> {
     subtree_roots: &'a [Hash],
     /// The index and the leaves of each subtree that was hashed.
-    subtrees: [(u64, Vec<Hash>); 2],
+    subtrees: Vec<(u64, Vec<Hash>)>,
 }
 
 /// The block or its record lacks a part of the tree that the header describes.
@@ -71,8 +69,12 @@ impl NodeSource for PartialTree<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+    use std::ops::Range;
+
     use zledger_state::{BlockResults, CommandResult};
-    use zledger_types::{Block, BlockHeader, Command, Control, RegionId};
+    use zledger_types::encoding::Format;
+    use zledger_types::*;
 
     use super::*;
     use crate::history::BlockRecord;
@@ -81,6 +83,10 @@ mod tests {
         let commands = (0..event_count).map(Control::SetReadableCheckpoint).map(Command::Control);
         let block = Block { commands: commands.collect(), ..Block::default() };
         let commands = vec![CommandResult::Applied; event_count as usize];
+        store_block(block, commands)
+    }
+
+    fn store_block(block: Block, commands: Vec<CommandResult>) -> (ExecutedBlock, MemoryTree) {
         let results = BlockResults { outcomes: Vec::new(), commands };
         let (tree, previous) = (results.build_tree(&block), Hash::default());
         let (region, events) = (RegionId(0), tree.head());
@@ -104,6 +110,69 @@ mod tests {
                 assert_eq!(build_event_path(&block, index), Some(expected), "{index} of {size}");
             }
         }
+    }
+
+    fn pack_holds(first_sequence: u64, count: u8) -> PackedHolds {
+        let create_account = |region| AccountId::new(RegionId(region), BankId(1), 1).unwrap();
+        let create_transfer = |id| Transfer {
+            id: TransferId([id; 16]),
+            debit_account: create_account(1),
+            credit_account: create_account(0),
+            amount: Amount::new(100).unwrap(),
+            currency: "JPY".parse().unwrap(),
+            reference: None,
+            deadline_ms: None,
+        };
+        let transfers = (0..count).map(create_transfer).collect();
+        let holds = HoldBatch { first_sequence, transfers, ..HoldBatch::default() };
+        PackedHolds::new(holds).with_shared_leaf()
+    }
+
+    fn store_batches(batches: Vec<PackedHolds>) -> ExecutedBlock {
+        let refusals = vec![Refusal { offset: 1, reason: Reason::AccountNotFound }];
+        let results = vec![CommandResult::Decided(refusals); batches.len()];
+        let create_command = |it: PackedHolds| Command::DeliverPackedHolds(RegionId(1), it.into());
+        let commands = batches.into_iter().map(create_command).collect();
+        store_block(Block { commands, ..Block::default() }, results).0
+    }
+
+    fn create_receipt(block: &ExecutedBlock, indexes: Range<u32>) -> io::Result<Receipt> {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signer = Signer { ledger: Default::default(), region: RegionId(0), replica: 0, key };
+        Ok(block.create_receipts(&[indexes], &signer)?.remove(0))
+    }
+
+    #[test]
+    fn receipts_of_shared_leaves_are_valid_with_and_without_the_tree() {
+        let block = store_batches(vec![pack_holds(0, 200), pack_holds(200, 100)]);
+        for indexes in [0..1, 1..2, 199..200, 200..201, 299..300, 190..210, 0..300, 1..2] {
+            let receipt = create_receipt(&block, indexes.clone()).unwrap();
+            assert_eq!(receipt.events.len(), indexes.len());
+            receipt.verify_events().unwrap();
+        }
+        assert!(block.has_tree());
+    }
+
+    #[test]
+    fn wrong_transfer_root_fails_a_receipt_and_is_no_corruption() {
+        let packed = pack_holds(0, 3);
+        let root = compute_transfer_root(&packed.get_holds().transfers).0;
+        let commands = vec![Command::DeliverPackedHolds(RegionId(1), packed.into())];
+        let mut bytes = Block { commands, ..Block::default() }.encode();
+        let offset = bytes.windows(root.len()).position(|window| window == root).unwrap();
+        bytes[offset] ^= 1;
+        let results = vec![CommandResult::Decided(Vec::new())];
+        let (block, _) = store_block(Block::decode(&bytes).unwrap(), results);
+        let error = create_receipt(&block, 1..2).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::Other);
+        assert!(error.to_string().contains("transfer root"), "{error}");
+    }
+
+    #[test]
+    fn rewritten_batch_with_a_shared_leaf_has_no_path() {
+        let mut block = store_batches(vec![pack_holds(0, 3)]);
+        block.block.commands[0] = Command::DeliverPackedHolds(RegionId(1), pack_holds(1, 3).into());
+        assert_eq!(build_event_path(&block, 0), None);
     }
 
     #[test]

@@ -371,7 +371,7 @@ impl<'a> HistoryReader<'a> {
             return Ok(None);
         };
         let block = self.read_block(position)?;
-        let (header, mut events) = (block.record.header, Vec::new());
+        let (header, mut end) = (block.record.header, position.index);
         let keys = std::iter::once(&key).chain(next_keys).take(MAX_CHANNEL_BATCH_SIZE);
         for (index, &key) in (position.index..header.events.size as u32).zip(keys) {
             let event = block.get_event(index)?;
@@ -380,8 +380,10 @@ impl<'a> HistoryReader<'a> {
             {
                 break;
             }
-            events.push(event.into_owned());
+            end += 1;
         }
+        // The source verifies the proof. An error for a wrong transfer root would stop the gateway.
+        let events = block.list_proven_events(position.index..end)?;
         let (start, headers) = (u64::from(position.index), &self.history.files.blocks.tree);
         let Ok(event_hashes) =
             prove_range(block.get_tree()?, start..start + events.len() as u64, header.events.size);
@@ -398,7 +400,7 @@ impl<'a> HistoryReader<'a> {
     fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
         let (block, index) = (self.read_block(position)?, position.index);
         Ok(EventProof {
-            event: block.get_event(index)?.into_owned(),
+            event: block.list_verified_events(index..index + 1)?.remove(0),
             index,
             event_path: block.prove_event(index)?,
             header: block.record.header,

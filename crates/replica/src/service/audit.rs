@@ -195,7 +195,6 @@ fn encode_checkpoints(history: &History, numbers: RangeInclusive<u64>) -> io::Re
 }
 
 fn export_block(block: &ExecutedBlock) -> ExportedBlock<'_> {
-    let mut events = Vec::with_capacity(block.block.requests.len());
-    block.visit_events(|_, event| events.push(event));
+    let events = block.record.results.list_proven_events(&block.block, 0..u32::MAX);
     ExportedBlock { header: block.record.header, events }
 }

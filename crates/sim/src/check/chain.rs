@@ -7,9 +7,9 @@ use zledger_consensus::Entry;
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountChanges, Block, BlockHeader, Command, Control, Currency, Event, GlobalEntry, Hash, Head,
-    Outcome, Position, ProtocolVersion, Reason, RegionId, Request, RequestKey, Totals, TreeHead,
-    get_unix_ms,
+    AccountChanges, Block, BlockHeader, Command, Control, Currency, DecisionBatch, Event,
+    GlobalEntry, Hash, Head, Outcome, PackedHolds, Position, ProtocolVersion, Reason, Refusal,
+    RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
 };
 
 use super::balances::Balances;
@@ -73,6 +73,8 @@ pub(super) struct Events {
     pub time_ms: u64,
     height: u64,
     leaves: Vec<Hash>,
+    /// The index and the reason of each refused decision.
+    refusals: Vec<(u32, Reason)>,
 }
 
 impl Events {
@@ -81,7 +83,29 @@ impl Events {
     }
 
     pub fn push(&mut self, event: &Event<'_>) {
+        if let Event::Decision { refusal: Some(reason), .. } = *event {
+            self.refusals.push((self.leaves.len() as u32, reason));
+        }
         self.leaves.push(event.compute_hash());
+    }
+
+    /// Replaces the leaves from `first_index` on, which are the decisions on `packed`, by their
+    /// shared leaf, if they have one. Only `record_hash` is taken from the block.
+    fn share_leaves(&mut self, first_index: u32, packed: &PackedHolds) {
+        let Some(stored) = packed.create_decision_batch(first_index, &[]) else { return };
+        let holds = packed.get_holds();
+        let transfers = holds.transfers.iter().map(Format::compute_hash).collect();
+        let refusals = self.refusals.iter().filter_map(|&(index, reason)| {
+            Some(Refusal { offset: index.checked_sub(first_index)?, reason })
+        });
+        let batch = DecisionBatch {
+            first_index,
+            first_sequence: holds.first_sequence,
+            transfers: MemoryTree::from_leaves(transfers).head(),
+            refusals: refusals.collect(),
+            record_hash: stored.record_hash,
+        };
+        self.leaves[first_index as usize..].fill(batch.compute_hash());
     }
 }
 
@@ -157,8 +181,13 @@ impl Checker {
         if !block.requests.is_empty() || block.commands.iter().any(is_delivery) {
             chain.active_height = height;
         }
-        let mut events =
-            Events { region, time_ms: get_unix_ms(time_ms), height, leaves: Vec::new() };
+        let mut events = Events {
+            region,
+            time_ms: get_unix_ms(time_ms),
+            height,
+            leaves: Vec::new(),
+            refusals: Vec::new(),
+        };
         chain.balances.ignores_freezes = self.rebuild.is_some();
         for request in &block.requests {
             self.execute_request(request, &mut events)?;
@@ -177,7 +206,9 @@ impl Checker {
                     self.deliver_holds(*peer, holds, &mut events)?
                 }
                 Command::DeliverPackedHolds(peer, packed) => {
-                    self.deliver_holds(*peer, packed.get_holds(), &mut events)?
+                    let first_index = events.get_next_position().index;
+                    self.deliver_holds(*peer, packed.get_holds(), &mut events)?;
+                    events.share_leaves(first_index, packed);
                 }
                 Command::DeliverOutcomes(peer, outcomes)
                 | Command::DeliverPlannedOutcomes(peer, outcomes, _) => {

@@ -7,7 +7,7 @@ use zledger_types::encoding::Format;
 use zledger_types::service::{PublishedProof, ServiceError};
 use zledger_types::{
     Checkpoint, Control, Currency, Event, EventProof, Hash, Outcome, OutcomeProof, Position,
-    RegionId, RequestKey, TransferProof, TreeHead,
+    RegionId, RequestKey, TransferProof, TreeHead, compute_event_leaves,
 };
 
 use super::{Checker, Invocation, Verdict, fail, require};
@@ -177,7 +177,10 @@ impl Checker {
             (proof.checkpoint.compute_hash(), TreeHead { size: number, root: *root });
         let is_step_valid = |EventProof { event, index, event_path, header, header_path }: &_| {
             let blocks = cut.get_head(header.region).map(|head| head.blocks).unwrap_or_default();
-            verify_inclusion(&event.compute_hash(), (*index).into(), event_path, &header.events)
+            let Ok(leaves) = compute_event_leaves(std::slice::from_ref(event), *index) else {
+                return false;
+            };
+            verify_inclusion(&leaves[0], (*index).into(), event_path, &header.events)
                 .and(verify_inclusion(
                     &header.compute_hash(),
                     header.height - 1,
