@@ -35,12 +35,22 @@ def assert_replayed_reply_fails(first: Operation, second: Operation) -> None:
             second()
 
 
+def is_covered(bank: Client) -> bool:
+    """Return whether a checkpoint covers the bank's writes. A new cluster has none yet."""
+    try:
+        return bank.get_reconciliation("sg").sources["sg"].is_covered
+    except RefusedError as error:
+        if "no checkpoint yet" not in str(error):
+            raise
+        return False
+
+
 def test_reply_to_another_request_is_an_error(cluster: LocalCluster) -> None:
     bank, auditor = cluster.create_client("bank-1"), cluster.create_client("auditor")
     payer, payee = cluster.open_account("sg", 1, "10"), cluster.open_account("sg", 1)
     sent, other = build_transfer(payer, payee, "1"), build_transfer(payer, "fra:3:404404", "2")
     bank.send_transfers([sent, other])
-    wait_until("it is covered", lambda: bank.get_reconciliation("sg").sources["sg"].is_covered)
+    wait_until("a checkpoint covers the transfers", lambda: is_covered(bank))
     conflicting = sent.model_copy(update={"reference": "changed"})
     message = (Path(__file__).parents[3] / "examples" / "pacs.008.xml").read_bytes()
     message = message.replace(b"<NbOfTxs>1", b"<NbOfTxs>2")
