@@ -197,6 +197,20 @@ The largest cost of a signing point was on the mirror's thread. A transfer chang
 
 The queue holds 1.5 million accounts, and the reference changes about 11 million, so a follower avoids about 85% of this work, by calculation. A shorter drain only postpones it.
 
+## Step E: the verifiers
+
+The Go verifier, the Python SDK and the promise checker each got one function from events to leaves, and `batches.json` has the
+vectors. Editing a valid receipt cannot test the rules about a batch's form, since any edit also changes the leaf. So some vectors
+have a malformed batch that a replica did sign. We removed each of eight checks in each verifier: 22 removals failed a vector. The other
+two are Go's `offset <= index` and `offset <= sequence`, without which the subtraction wraps and yields another leaf.
+
+Three correct replies had been refused because a decoder lacked a variant, the last one a refusal with `channel_stopped`. The SDK's test
+of its reasons had a list of those that "occur in no receipt", and a readmission made that list wrong. A list of samples behind an exhaustive
+`match` would have covered each enum, but not each position. The samples of the released formats already walk the types' `Deserialize`,
+so `variants.json` publishes those. The Go verifier must decode all. The two Python decoders must decode each event
+that they do not exclude by name, and may exclude no reason or reference. At its first run, the file showed that the Go verifier refused an alarm
+whose proof is about the tree of checkpoints. The promise checker also could not read a head after a readmission.
+
 ## Options
 
 Only the codecs and the hashing were built. The others were rejected by calculation.
