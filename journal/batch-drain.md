@@ -211,6 +211,38 @@ so `variants.json` publishes those. The Go verifier must decode all. The two Pyt
 that they do not exclude by name, and may exclude no reason or reference. At its first run, the file showed that the Go verifier refused an alarm
 whose proof is about the tree of checkpoints. The promise checker also could not read a head after a readmission.
 
+## Step D: packed holds
+
+`drain-cost.toml` with dev builds of one commit, with and without the packer and the prefetch of plans, at the same time, three times.
+
+| Per transfer | Without | With |
+|---|---|---|
+| A follower writes, B | 38.5, 39.0, 41.1 | **29.7, 30.4, 30.1** |
+| The leader sends to its peers, B | 37.5, 36.9, 37.1 | **25.9, 26.3, 25.7** |
+| The leader's gateway, ns | 603, 621, 566 | **436, 510, 469** |
+| Its packers, ns | | 175, 206, 213 |
+| A follower's executor, ns | 751, 818, 729 | 707, 821, 710 |
+| The drain, s | 2.5, 2.3, 1.9 | 2.7, 2.3, 1.6 |
+
+The gain is bytes, and a fifth of the gateway's thread. The leader's total CPU time is unchanged, and this small drain is no faster. Packing and the prefetch of plans
+were not measured separately, and neither were packing on the gateway's thread or latency. The threads matter more once they also hash the transfers' tree, at 190 ns a hold.
+
+One queue orders all proposals, and not one for each peer: a record of heads can serve several peers' batches. A proposal waits only for jobs that the gateway's thread
+would otherwise have run before it. The threshold is that of the prefetch, since both separate a backlog from live traffic.
+
+**The decoder.** `measure_packing` in a release build, the best of three to five runs at a load average of over 100, where the worst took nearly twice as long. Rows take 16 and 23 ns.
+
+| Decoder | Reference, ns | Uniform, ns |
+|---|---|---|
+| The first | 40 | 39 |
+| Collecting iterators without early exits, and 8-byte loads | 40 | 40 |
+| Plain loops over slices, flags as bitmaps, two passes for repeats | 29 | 32 |
+| **The same, without the stall below** | **24** | **26** |
+
+The allocations, the first suspect, were about 5% of the profile. The closures were slow because they kept their captures in memory, and multiplied with overflow checks. Then 23% was one
+instruction: the undefined payload of `deadline_ms: None` was copied with the id through the stack, and that load stalled. Filling the ids afterwards, or filling placeholders, kept the stall.
+Pushing `Some(0)` and clearing it removed it. Columns still cost 8 ns more than rows for the reference. Unpacking takes a quarter of their time, and a loop for each width is untried.
+
 ## Options
 
 Only the codecs and the hashing were built. The others were rejected by calculation.
