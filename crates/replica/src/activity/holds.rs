@@ -1,7 +1,8 @@
 //! Finds the transfers of a release, whose event has only their sequence numbers.
 //!
 //! The outbox discards resolved channel batches, so the transfers come from the blocks that held
-//! them. Nearly all holds are resolved in order, so one segment's holds serve many releases.
+//! them. Nearly all holds are resolved in order, so one segment's holds serve many releases. Only
+//! the indexer, which every reader waits for after a drain, tries the outbox first.
 
 use std::io;
 use std::ops::Range;
@@ -11,15 +12,20 @@ use zledger_types::{BankId, MAX_REGION_COUNT, Transfer};
 
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};
+use super::outbox_cursor::OutboxCursor;
 use crate::history::create_rewritten_block_error;
 
-/// The holds of one segment in one channel.
+/// A hold with fewer later ones in the index is not part of a backlog, and its block is likely cached.
+const MIN_BACKLOG_COUNT: u64 = 16_384;
+
+/// The holds of one segment in one channel, or of one channel batch.
 #[derive(Default)]
 struct Window {
     segment: u64,
     sequences: Range<u64>,
     /// The selected holds, in the order of their sequence numbers.
     holds: Vec<(u64, Transfer)>,
+    outbox: Option<OutboxCursor>,
 }
 
 pub(super) struct HoldFinder {
@@ -34,6 +40,13 @@ impl HoldFinder {
         Self { bank, windows: Default::default() }
     }
 
+    /// Returns a finder of all banks' holds that takes those of a backlog from the outbox.
+    pub fn with_outbox() -> Self {
+        let create_window =
+            |_| Window { outbox: Some(OutboxCursor::default()), ..Window::default() };
+        Self { bank: None, windows: std::array::from_fn(create_window) }
+    }
+
     /// Calls `visit` with each selected transfer of `release`.
     pub fn visit_transfers(
         &mut self,
@@ -46,7 +59,9 @@ impl HoldFinder {
             let Some(window) = self.windows.get_mut(release.destination.index()) else {
                 return Err(create_missing_hold_error(release, start));
             };
-            if !window.sequences.contains(&start) {
+            if !window.sequences.contains(&start)
+                && !window.load_from_outbox(reader, release, start)
+            {
                 window.load(reader, self.bank, release, start)?;
             }
             let holds = &window.holds[window.holds.partition_point(|hold| hold.0 < start)..];
@@ -58,6 +73,29 @@ impl HoldFinder {
 }
 
 impl Window {
+    /// Returns whether it moved to the channel batch that has the hold `sequence` of `release`.
+    fn load_from_outbox(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        release: &Release,
+        sequence: u64,
+    ) -> bool {
+        let sent_count = reader.version.last_boundary.sent_counts[release.destination.index()];
+        let is_backlog = sent_count.saturating_sub(sequence) >= MIN_BACKLOG_COUNT;
+        let Some(holds) = (self.outbox.as_mut().filter(|_| is_backlog)).and_then(|outbox| {
+            outbox.read_holds(&reader.history.files, release.destination, sequence)
+        }) else {
+            return false;
+        };
+        // `segment` stays a lower bound for the holds from the window's start on.
+        if holds.first_sequence < self.sequences.start {
+            self.segment = 0;
+        }
+        self.sequences = holds.first_sequence..holds.first_sequence + holds.transfers.len() as u64;
+        self.holds = self.sequences.clone().zip(holds.transfers).collect();
+        true
+    }
+
     /// Moves to the segment that has the hold `sequence` of `release`.
     fn load(
         &mut self,

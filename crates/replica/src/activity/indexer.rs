@@ -42,8 +42,9 @@ impl ActivityIndex {
     pub(super) fn index_blocks(&self, history: &History, height: u64) -> io::Result<Progress> {
         let mut slot = self.indexer.lock();
         // After a failure, the next step starts again from the last boundary.
-        let mut indexer =
-            slot.take().unwrap_or_else(|| Indexer::new(self.get_version().last_boundary.clone()));
+        let mut indexer = slot.take().unwrap_or_else(|| {
+            Indexer::new(self.get_version().last_boundary.clone(), HoldFinder::with_outbox())
+        });
         let (mut reader, mut weight) = (ActivityReader::new(history), 0);
         // In a drain only readers of feeds and statements get here, and they need no search keys.
         let is_draining = history.get_view().is_reconciling();
@@ -132,10 +133,7 @@ pub(super) fn verify_segment(
 ) -> io::Result<(Vec<BalanceChange>, usize)> {
     let last_height = end.as_ref().map_or(0, |end| end.height).min(history.get_height());
     let mut blocks = history.scan_blocks(start.height + 1..=last_height);
-    let mut indexer = Indexer::new(start);
-    if let Some(holds) = holds.take() {
-        indexer.holds = *holds;
-    }
+    let mut indexer = Indexer::new(start, holds.take().map_or(HoldFinder::new(None), |it| *it));
     while indexer.weight < SEGMENT_WEIGHT
         && let Some(block) = blocks.next().transpose()?
     {
@@ -154,8 +152,8 @@ pub(super) fn verify_segment(
 }
 
 impl Indexer {
-    fn new(boundary: Boundary) -> Self {
-        Self { boundary, weight: 0, changes: Vec::new(), holds: HoldFinder::new(None) }
+    fn new(boundary: Boundary, holds: HoldFinder) -> Self {
+        Self { boundary, weight: 0, changes: Vec::new(), holds }
     }
 
     /// Returns the weight of `block`.

@@ -26,6 +26,7 @@ mod indexer;
 mod length_file;
 mod maintainer;
 mod node;
+mod outbox_cursor;
 mod reader;
 mod search;
 mod section_scan;

@@ -1,5 +1,6 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
+mod backlog;
 mod foreign_files;
 mod late_endings;
 mod search;
