@@ -17,6 +17,9 @@ pub(super) const MAX_PAGE_WEIGHT: usize = 1 << 20;
 /// A larger page is read at low priority. A smaller one is rarely worth a thread of its own.
 pub(crate) const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
 
+/// Advances the index, and returns whether it is current.
+type IndexStep<'a> = &'a (dyn Fn() -> io::Result<bool> + Sync);
+
 /// A short-lived view of the activity up to one height.
 pub(crate) struct ActivityReader<'a> {
     pub(super) history: &'a History,
@@ -42,13 +45,16 @@ impl<'a> ActivityReader<'a> {
     }
 
     /// Advances the index until its last boundary `is_sufficient` or it reaches the executed
-    /// height. Returns `None` if the time `has_expired` before that.
+    /// height. Returns `None` if the time `has_expired` before that. Each step after the first is
+    /// passed to `run_at_low_priority`, because a drain leaves seconds of work.
     pub fn catch_up(
         history: &'a History,
         is_sufficient: impl Fn(&Boundary) -> bool,
         has_expired: impl Fn() -> bool,
+        run_at_low_priority: impl Fn(IndexStep<'_>) -> io::Result<bool>,
     ) -> io::Result<Option<Self>> {
-        let (height, mut is_current) = (history.get_height(), false);
+        let (height, mut is_current, mut is_first_step) = (history.get_height(), false, true);
+        let run_step = || Ok(history.files.activity.index_blocks(history, height)?.is_current);
         loop {
             let reader = Self::new(history);
             if is_current || is_sufficient(&reader.version.last_boundary) {
@@ -58,7 +64,10 @@ impl<'a> ActivityReader<'a> {
             if has_expired() {
                 return Ok(None);
             }
-            is_current = history.files.activity.index_blocks(history, height)?.is_current;
+            is_current = match std::mem::take(&mut is_first_step) {
+                true => run_step()?,
+                false => run_at_low_priority(&run_step)?,
+            };
         }
     }
 

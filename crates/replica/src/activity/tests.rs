@@ -281,7 +281,9 @@ impl Model {
     }
 
     fn create_reader(&self) -> ActivityReader<'_> {
-        ActivityReader::catch_up(&self.history, |_| false, || false).unwrap().unwrap()
+        ActivityReader::catch_up(&self.history, |_| false, || false, |step| step())
+            .unwrap()
+            .unwrap()
     }
 
     fn check_feed(&mut self, bank: BankId) {

@@ -119,8 +119,12 @@ impl<P: Ports> Service<P> {
         work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
         self.read_index(|has_expired| {
-            let reader =
-                ActivityReader::catch_up(&self.context.history, is_sufficient, has_expired)?;
+            let reader = ActivityReader::catch_up(
+                &self.context.history,
+                is_sufficient,
+                has_expired,
+                |step| self.ports.run_at_low_priority(step),
+            )?;
             reader.as_ref().map(work).transpose()
         })
     }

@@ -39,7 +39,9 @@ impl<'a> SearchReader<'a> {
         history: &'a History,
         has_expired: impl Fn() -> bool,
     ) -> io::Result<Option<Self>> {
-        let Some(activity) = ActivityReader::catch_up(history, |_| false, &has_expired)? else {
+        let Some(activity) =
+            ActivityReader::catch_up(history, |_| false, &has_expired, |step| step())?
+        else {
             return Ok(None);
         };
         let index = &history.files.activity.search;

@@ -257,7 +257,7 @@ fn reader_of_a_feed_indexes_no_search_keys_in_a_drain() {
     let mut model = Model::new();
     model.link_mode = LinkMode::Reconciling;
     (0..200).for_each(|_| model.append_varied_block());
-    ActivityReader::catch_up(&model.history, |_| false, || false).unwrap();
+    ActivityReader::catch_up(&model.history, |_| false, || false, |step| step()).unwrap();
     assert_eq!(model.history.files.activity.search.get_height(), 0);
 
     model.link_mode = LinkMode::Connected;
