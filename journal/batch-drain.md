@@ -150,6 +150,21 @@ recomputes, until a later event depends on those balances. The replicas must fin
 So the outbox's reads have moved behind the drain, into the background budget, and are not saved. At 8 MiB/s, the reference's 200 MB delay the next snapshot by about 25 s.
 A snapshot that is overdue during a drain forces the comparison, and its reads, at once.
 
+## Step B: postponed flushes
+
+In a drain, the maintainer groups a full memtable's pairs by key range, adds a run's Bloom filter, and writes nothing. Eight such tables later become one run, so
+their first merge is saved too. A release build on a busy machine, with a disk in memory and uniform keys; the range of three runs:
+
+| Per key | 25 tables, flushed | Postponed | 55 tables, flushed | Postponed |
+|---|---|---|---|---|
+| Maintainer in the drain, ns | 81-91 | **25-32** | 63-99 | **31-32** |
+| Maintainer afterwards, with the merges, ns | 55-75 | 45-66 | 48-73 | 62-68 |
+| Lookup of a new id, ns | 660-1,170 | 710-880 | 1,610-3,050 | 2,320-2,520 |
+
+A table takes 17.6 B per key, so the reference drain adds about 115 MB to a replica. An insert took 6 to 13 ns either way, so prefetching the memtable's
+heads was not built. Neither was reusing memtables, since the allocator keeps their pages. A plain credit now skips the search for payment keys, which was not
+measured by itself. A snapshot that is far overdue still flushes in the drain: with 500,000 accounts that happened after 3.75 million deliveries.
+
 ## Step C: credits, lookups and signing points
 
 `measure_delivery`, an example of `zledger-state`, in a release build: 18 million accounts, three currencies, packed holds, plans, and a signing
@@ -242,6 +257,40 @@ would otherwise have run before it. The threshold is that of the prefetch, since
 The allocations, the first suspect, were about 5% of the profile. The closures were slow because they kept their captures in memory, and multiplied with overflow checks. Then 23% was one
 instruction: the undefined payload of `deadline_ms: None` was copied with the id through the stack, and that load stalled. Filling the ids afterwards, or filling placeholders, kept the stall.
 Pushing `Some(0)` and clearing it removed it. Columns still cost 8 ns more than rows for the reference. Unpacking takes a quarter of their time, and a loop for each width is untried.
+
+## Step F: the work after a drain
+
+The counters are from 2 x 3 replicas of a dev build on a busy machine, with 2 million accounts and holds each way and a light live load, sampled by thread
+every 2 s. There was one run each. The later build also has release plans and the faster pacer, so its drain took 13 s instead of 79. The figures are sums over the six replicas.
+
+| Seconds after the drain | Maintenance before: CPU, s; written; read, MB | With the ramp | Mirror's writes before, MB | With the ramp |
+|---|---|---|---|---|
+| In the drain | 1.9; 156; 14 | 1.5; 40; 37 | 118 | 5 |
+| 0 to 10 | 3.6; 112; 107 | **0.7; 50; 21** | 163 | 130 |
+| 10 to 20 | 3.4; 63; 117 | 2.7; 88; 170 | 147 | 159 |
+| 20 to 30 | 2.6; 47; 93 | 2.1; 60; 47 | 0 | 126 |
+| 30 to 40 | 3.9; 34; 143 | 1.5; 10; 44 | 0 | 0 |
+
+**No latency was measured,** because the machine was too noisy, and the counters do not show which work raised the ratio.
+
+- **Two ramps, not one.** At the reference size a snapshot needs about 335 MB of the budget, or 40 s: 85 for the flushes, 200 for the plans and about 50 for itself. A restart executes the
+  drain again until then. So that work goes first and has the whole budget after 16 s, and the last follower should finish after about 58 s. That is calculated. All other work takes 180 s.
+- **The mirror is as large as maintenance,** which was not expected. Remote reads wait for its scans and pulls, so only its large merges follow the ramp.
+- **The 37 MB read in the drain** came in its first seconds, before the link was `Reconciling`: a large backlog flows during the hold-down. Maintenance now yields to that as well.
+  In later runs it read 0 to 2 MB until a snapshot was overdue.
+- **A wrong guess:** the log's reserve is not filled again after a drain.
+- **Open: remote reads were current only after 16 to 27 s** (18 s before, when pulls advanced during the slow drain). These changes fit in the origin's buffer, and a pull takes one delta
+  per round trip. The reference's changes exceed the buffer, and are scanned. Not built: a scan instead of a long chain of pulls, which a flapping link might never complete.
+
+### The first feed read
+
+The reader indexes the drain itself. It did so on an HTTP thread, which may share a core with the commit path. Its steps after the first now run at low priority; that was not measured.
+
+The indexer also verified the outage's blocks a second time, to count each bank's releases. It now reads a backlog's holds from the outbox, as far as that has them. In one pair of simultaneous runs
+as above, with 500,000 accounts, the leader read 39 B per transfer instead of 65, and its short-lived threads took 3,410 ns instead of 3,810. **The feed's delay stayed at 8.3 and 8.5 s,** so
+the guess that this scan was half of the time was wrong. The rest was not profiled. The second build also had packed holds.
+
+Taking the counts from the release plans was rejected. No hash covers a stored plan, and a wrong one would misnumber a bank's feed for good.
 
 ## Options
 
