@@ -92,3 +92,10 @@ The repository's drill has 3,000 transfers/s per region, and ran at a load avera
 ```sh
 cargo test -p zledger --test cluster backup::drill::reference -- --ignored --nocapture
 ```
+
+## The time of a rebuilt credit
+
+The rebuild repeated all lost decisions first, at the backup's time. A credit then appeared in a statement that had closed
+before the transfer was sent. No evidence has a lost decision's time, so each outcome batch now has the time of its last hold,
+and is interleaved with the rebuilt holds, which must keep their exact times. Booking at the rebuild's time was simpler, but would
+move every lost credit out of the period in which its bank has seen it.
