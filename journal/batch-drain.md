@@ -2,7 +2,8 @@
 
 ## Problem
 
-The reference drain takes about 20 s at a p99 ratio of 1.8. It must take 10 s, and should take 6.
+The reference drain of 3cea187 takes about 20 s at a p99 ratio of 1.8. It must take 10 s, and should take 6. This design
+[did not achieve that](drain-time.md#after-the-redesign).
 [drain-time.md](drain-time.md) shows that a faster pacer only raises the ratio, so the work must shrink. A drained
 transfer is one credit and one release on each of seven replicas. These are a follower's costs before this design.
 
@@ -94,7 +95,7 @@ A wrong guess: columns were expected to decode faster than rows. Their first dec
 
 ## Steps
 
-Each works without the later ones. The gains are calculated from the figures above, and no drain has confirmed them yet.
+Each works without the later ones. The gains were calculated from the figures above, before any drain ran.
 
 | Step | Format | Written; read, B | Device cost | A follower's CPU, ns |
 |---|---|---|---|---|
@@ -106,8 +107,11 @@ Each works without the later ones. The gains are calculated from the figures abo
 | E. Shared leaves | Public | | | -180 |
 | F. One budget for the deferred work | None | | | After the drain |
 
-That is a third of the device cost, but still about 750 ns, half of which is the node's and the log's. So these steps should give
-10 s, and 6 s also needs cheaper rounds. The log gets 28 B per transfer, which puts the limit at 3.8 s instead of 3.6.
+That is a third of the device cost, but still about 750 ns, half of which is the node's and the log's. So these steps were expected to give
+10 s, with cheaper rounds needed for 6 s. The log gets 28 B per transfer, which puts the limit at 3.8 s instead of 3.6.
+
+**That was wrong.** With every step but E, [the reference took 24 to 34 s](drain-time.md#with-release-plans-and-packed-holds). A follower wrote 45 B and read 1,
+which is the calculated device cost, so that cost does not predict the drain's time.
 
 ## Step A: release plans
 
@@ -272,6 +276,7 @@ every 2 s. There was one run each. The later build also has release plans and th
 | 30 to 40 | 3.9; 34; 143 | 1.5; 10; 44 | 0 | 0 |
 
 **No latency was measured,** because the machine was too noisy, and the counters do not show which work raised the ratio.
+[Later runs](drain-time.md#with-release-plans-and-packed-holds) have the ratio after the reference drain, with all steps together.
 
 - **Two ramps, not one.** At the reference size a snapshot needs about 335 MB of the budget, or 40 s: 85 for the flushes, 200 for the plans and about 50 for itself. A restart executes the
   drain again until then. So that work goes first and has the whole budget after 16 s, and the last follower should finish after about 58 s. That is calculated. All other work takes 180 s.

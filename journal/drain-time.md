@@ -1,6 +1,7 @@
 # Where the drain's time goes
 
 The question before the drain's redesign: are the replicas busy, is there a long tail, or do they wait?
+[After the redesign](#after-the-redesign) has the later runs.
 
 ## Method
 
@@ -68,3 +69,95 @@ kernel's sending is CPU time of `node` within a region and of `wan` between regi
 - **Every replica reads its outbox:** 4.6 GB in all runs, which is 39% of the bytes that 3cea187 moves on the device.
 - **The 10 s after the drain exceed the brief's limit** in three of the five valid runs, also on 3cea187. The profile ends with the drain, so it
   does not show the cause.
+
+## After the redesign
+
+**Halving the bytes and removing the followers' reads did not make the drain faster than 3cea187's 19 to 21 s.** It takes 24 to 34 s
+at about the same ratio, where [the design](batch-drain.md#steps) had calculated 10 s.
+
+The drains are the reference scenario without the rejoin: release builds, and 3 x 7 processes on an otherwise idle 32-core AMD EPYC virtual machine.
+f53e5c2d ran on another machine of that kind, and **did not alternate with an older build**, so its comparisons include the difference between hosts.
+
+### Release 0.3.0 and the merge
+
+| c7e2aab1, seeds 3301 to 3303 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Drain, s | 83.8 | 96.5 | 255.5, invalid from steal |
+| p99 ratio in the drain; its worst 5 s | 1.21; **2.01** | 1.27; **2.39** | |
+| p99 ratio in the next 10 s | **2.56** | **2.20** | |
+
+The merge, 2a7a69af, alternated with it, but its two runs have no figures: the profiler crashed when a replica's thread exited. Why the thread exited is not established.
+Their wall times of 589 and 635 s, against 434, 448 and 631 s above, suggest drains of well over 200 s with the old pacer.
+
+### The new pacer alone
+
+ba6559b2, which is not on main, has [the quota](replay-pacing.md#a-quota-that-starts-high) and reads its constants from the environment. It wrote the log twice and had no release plans.
+Each setting ran once, with the seeds 3311 to 3313. The costs are a follower's, per transfer. They include the live load, so a shorter drain alone lowers them.
+
+| | Default | A lowest threshold of 1.6, and a share of 1.2% | Fixed at 1.5 million/s |
+|---|---|---|---|
+| Drain, s | 34.7 | 27.6 | 11.3 |
+| p99 ratio in the drain; its worst 5 s | 1.6; 1.76 | 1.73; 1.90 | **A p99 of 220 to 340 ms**, and a p50 of 13 |
+| The same afterwards | 1.6; 1.73 | **7.5**, at a p99 of 41 ms | |
+| Written; read, B | 89; 33 | | 57 written |
+| `executor`, `node`, `log`, ns | 1,186, 552, 334 | | 915, 220, 84 |
+
+With the default, the pacers' lowest rates were 85,000 to 153,000/s and their means 440,000 to 530,000/s, and the outage had a ratio of 1.3. The ratio of 7.5 is unexplained:
+the deferred work wrote only 19 B per transfer, so the host's disk is a suspect.
+
+### With release plans and packed holds
+
+f53e5c2d also writes large log batches once, and postpones the id index's flushes. It writes no shared leaves. Run 3 also read credits by id and in feeds after the drain.
+
+| Seeds 3321 to 3323 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| **Drain, s** | **24.4** | **33.6** | **24.4** |
+| p99 ratio in the outage; its worst 5 s | 1.35; 1.42 | 1.43; 1.53 | 1.69; **2.13** |
+| The same in the drain | 1.64; 1.81 | 1.70; **2.56** | 1.81; **2.07** |
+| The same in the next 30 s | 1.21; 1.53 | 1.29; 1.41 | 1.84; **2.10** |
+
+The drain raised the local p50 from about 3.0 to 3.8 ms, and the p99 from 4.8 to 7.9. The pacers' means were 460,000 to 1.1 million/s. A checkpoint covered the drain after 0.9 to 1.2 s,
+remote reads were current after 6.0 to 8.3 s, and a replica used 1.65 GiB. In run 3 **the feeds took 21.2 s**, for which the leader spent 4,606 ns and read 60 B per transfer.
+
+| Run 1, per transfer, with the live load | CPU, ns | Its largest parts | Written, B | Read, B |
+|---|---|---|---|---|
+| Follower | 1,874 | `executor` 955, `node` 452, `log` 255 | 45 | 1 |
+| Leader | 7,297 | `network` 2,758, `node` 1,178, `executor` 804, `gateway` 736, `history` 552, `wan` 449, `log` 372 | 55 | 36 |
+
+- **The bytes fell as planned.** A follower moves 46 B on the device, against 86 in 3cea187 and 122 in ba6559b2.
+- **A follower's CPU time did not.** 3cea187's shares in [the table](#the-table) come to about 1,800 ns (calculated).
+- **The outage alone has a ratio of 1.35 to 1.69,** with no drain at all. The cause was not traced.
+- **The 30 s after the drain meet the limit** in both runs without the reads.
+
+### What the device allows
+
+4e46c7e7, an experiment that is not on main, has no drain. Under the reference load, each leader pads its log at a fixed rate, in shuffled phases of 1 s between unpadded ones.
+*Twice* is the log that copied every batch, and *once* omits the copy of a large one. A pair is a padded phase and the unpadded one before it. This is one run.
+
+| Padding per region, MB/s | Log | Local p50, ms | p99, ms | Median p99 ratio of the pairs | Written on the device, MB/s |
+|---|---|---|---|---|---|
+| Off | | 3.21 | 7.28 | 1.00 | 42 |
+| 0 | Twice | 3.17 | 5.04 | 0.96 | 44 |
+| 24 | Once | 4.49 | 44.9 | 1.67 | 538 |
+| 48 | Once | 27.2 | 63.7 | 7.02 | 650 |
+| 96 | Once | 12.3 | 47.0 | 5.59 | 1,146 |
+| 24 | Twice | 5.12 | 63.3 | 1.51 | 772 |
+| 48 | Twice | 7.42 | 45.1 | 4.16 | 1,072 |
+| 96 | Twice | 11.2 | 65.0 | 4.74 | 1,261 |
+
+On another idle machine, `fio` timed 12 jobs of synced 4 kB writes beside 21 bulk jobs, which may have been in phase.
+
+| Bulk jobs | MB/s | p50, us | p99, us |
+|---|---|---|---|
+| None | | 561 | 954 |
+| Synced writes of 64 kB | 300; 500; 700; 1,000 | 659; 823; 1,073; 1,335 | 1,925; 1,892; 2,146; 2,310 |
+| Of 256 kB | 500 | 585 | 4,046 |
+| Of 1 MB | 1,000 | 569 | 14,221 |
+| Reads of 256 kB | 150 | 634 | 3,915 |
+
+**The padding's result is inconclusive.** It is not monotonic, and the probe has none of its stalls of 45 to 65 ms. In the probe, the size of a burst sets the p99 more than the rate does.
+
+### Wrong guesses
+
+- **That the bytes on the device limit the drain,** [above](#what-it-shows) and in the design's device cost. That cost fell to a third, and the drain got no shorter. What limits it is not established.
+- **That the device allows only about 450 MB/s** within the ratio, so that 10 s needs at most 28 B written per transfer and no reads. That was concluded from the padding alone. The probe ran 1,000 MB/s in small writes at a p99 of 2.3 ms.

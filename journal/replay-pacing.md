@@ -295,6 +295,9 @@ slow requests, and a window of 5 s allows 50.
 | 30,000 requests/s; 200 requests/s | 2 | 5.0; 5.5 | 1.67; 1.71 |
 | No requests | 13 | 2.7 | |
 
+The second row's 5 s did not happen. With a third of the device cost, [the ledger took 24 to 34 s](drain-time.md#with-release-plans-and-packed-holds), and its worst
+5 s had ratios of 1.81 to 2.56. That is worse than the first row.
+
 - **Stalls that the drain itself causes** count as one halving each, so the loop tolerates 0.6 of them a second. At over 20 ms each they break the limit.
 - **Noise that begins with the drain** counts against it, and a new leader inherits the normal p99 but not the noise. It starts at 300,000/s.
 - **The first real run stayed at the floor:** at 500 requests/s it had not seen the 16,000 requests of eight windows. The first windows now close after 1 s and 250 requests.
@@ -306,14 +309,8 @@ slow requests, and a window of 5 s allows 50.
 - **The price:** the outage's own background work looks like such noise. With stalls that end at the heal, a drain has 1.70 to 1.97. With three stalls of 8 ms a second, which take
   the outage itself over the limit (calculated), it has 1.91 to 2.42. A cap of 1% on the share did not help there (2.39), and doubled the noisy plants' times.
 
-The reference on an idle machine, one run each. The build still wrote the log twice and read every outbox, and lacked the rule for a host that has become noisy:
-
-| Pacer | Drain, s | Ratio; its worst 5 s | Ratio afterwards |
-|---|---|---|---|
-| The budget (c7e2aab1), two runs | 84, 97 | 1.2 | 2.2 to 2.6 |
-| **The quota** | 34.7 | 1.6; 1.76 | 1.6 |
-| A lowest threshold of 1.6, and a share of 1.2% | 27.6 | 1.73; 1.90 | 7.5, unexplained |
-| Fixed at 1.5 million/s | 11.3 | A p99 of 220 to 340 ms | |
+On an idle machine, the quota alone took [the reference](drain-time.md#the-new-pacer-alone) from the budget's 84 and 97 s at a ratio of 1.2 to 34.7 s at 1.6, in one run. That build still
+wrote the log twice and read every outbox, and lacked the rule for a host that has become noisy. Looser limits gave 27.6 s, and a fixed rate 11.3 s at a p99 of over 200 ms.
 
 ### The other limits
 
