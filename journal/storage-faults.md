@@ -157,6 +157,14 @@ safe altogether, was wrong: the two can still elect a second leader in a term th
 What remains is a rollback of whole machines, for which the proof of entry 8 holds, and a copy that lacks only the last 50 ms,
 or 2 s with a power cut. Closing that gap takes a second sync for each commit.
 
+Simulator seed 920142 at 25406db9 lost committed entries after a rollback of every data directory. The fault's precondition was
+suspected, but was right. The region's three clocks had disagreed since its first election, so none of its 78 blocks had a time,
+and the writer waited for the creation time: no record existed. It now records a creation time of 0, which sorts before every
+other, so the first block with a time supersedes it. A restore took that 0 for another cluster, and now compares only the entry.
+Copying the time from the previous record was rejected: before a foreign log is identified, its index would be recorded as this
+cluster's. Two cases therefore still depend on a block with a time. Directories of an earlier cluster are not detected before it,
+and a record with a time does not advance if release 0.3 creates the cluster again or an attestation discards every such block.
+
 `--format new` had the same hole: after a reboot it counted as a disk that may be current. It is now always behind until every
 other voter reports term 0. It then becomes unverified, where 0.3 made it proven if it had found a marker. Proof would skip the
 wait for the other regions, which is what stops a region whose every disk was formatted by mistake. Two details keep a

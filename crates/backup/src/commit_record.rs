@@ -56,8 +56,10 @@ impl CommitRecord {
                 }
             }
         }
+        let is_other_cluster =
+            creation_time_ms != 0 && ![0, creation_time_ms].contains(&backup_creation_time_ms);
         let detail = match backup_term {
-            _ if ![0, creation_time_ms].contains(&backup_creation_time_ms) => format!(
+            _ if is_other_cluster => format!(
                 "the backup is of another cluster with this trust root, so it lacks heights 1 to {index}"
             ),
             None => describe_missing_heights(archive, index),
@@ -108,7 +110,10 @@ mod tests {
             record.describe_loss(&archive).unwrap()
         };
         assert_eq!([describe_loss(50, 1, 2), describe_loss(50, 2, 3)], [None, None]);
+        // The record precedes the first block with a time.
+        assert_eq!(describe_loss(0, 1, 1), None);
         for (loss, expected) in [
+            (describe_loss(0, 2, 9), "heights 4 to 9"),
             (describe_loss(50, 2, 9), "heights 4 to 9"),
             (describe_loss(50, 3, 3), "another block there, of term 2"),
             (describe_loss(70, 1, 2), "another cluster"),

@@ -79,6 +79,7 @@ fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CommittedEntry {
     /// The time of the cluster's first block that has one, which identifies the cluster.
+    /// It is 0 until such a block is committed.
     pub creation_time_ms: u64,
     /// The entry's term.
     pub term: u64,

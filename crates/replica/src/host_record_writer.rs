@@ -42,10 +42,9 @@ impl Actor for HostRecordWriter {
         }
         let index = self.context.get_durable_commit_index();
         // Until the replica has rejoined, the record decides whether its retained log is superseded.
-        if health.get_identity().origin != DiskOrigin::RolledBack
-            && index > 0
-            && let Some(creation_time_ms) = cluster_id.get_creation_time_ms()
-        {
+        if health.get_identity().origin != DiskOrigin::RolledBack && index > 0 {
+            // A region whose clocks disagree commits blocks without a time, from its first one on.
+            let creation_time_ms = cluster_id.get_creation_time_ms().unwrap_or(0);
             let term = history.log.get_term(index)?;
             let entry = CommittedEntry { creation_time_ms, term, index };
             health.host_record.advance(entry, must_sync, now_us);

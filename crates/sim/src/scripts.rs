@@ -127,3 +127,32 @@ fn replacement_starts_after_the_last_resolution_is_archived() {
         Ok(())
     });
 }
+
+/// No block has a time while no majority of the clocks agrees, so the cluster has no creation time.
+#[test]
+fn rollback_of_a_region_without_a_creation_time_is_detected() {
+    let options = Options { size: Some((1, 3)), outage_hours: Some(0), ..Options::default() };
+    run_script(8, options, |world| {
+        let region = RegionId(0);
+        let replicas = Vec::from_iter(world.list_replicas(region));
+        for (&address, offset_ms) in replicas.iter().zip([0, 3_600_000, 7_200_000]) {
+            world.machines[address].clock_offset_ms = offset_ms;
+        }
+        world.scenario.safety_end_us = 20 * SECOND_US;
+        world.run_until(3 * SECOND_US)?;
+        let copied_height = world.checker.get_height(region);
+        world.prepare_region_rollback(region, 6 * SECOND_US);
+        world.run_until(6 * SECOND_US - 1)?;
+        assert!(world.checker.get_height(region) > copied_height);
+        assert_eq!(world.checker.find_highest_unix_ms(region), 0);
+        world.run_until(7 * SECOND_US + SECOND_US / 2)?;
+        assert!(world.coverage.has_reached(Counter::RegionRollback));
+        assert!(world.is_true_on(&replicas, |status| {
+            let damage = status.storage.last_damage.as_ref();
+            status.leader.is_none() && damage.is_some_and(|cause| cause.contains("older copy"))
+        }));
+        world.run_until(world.scenario.safety_end_us)?;
+        replicas.iter().for_each(|&address| world.machines[address].clock_offset_ms = 0);
+        world.run_recovery()
+    });
+}
