@@ -158,7 +158,7 @@ What remains is a rollback of whole machines, for which the proof of entry 8 hol
 or 2 s with a power cut. Closing that gap takes a second sync for each commit.
 
 Simulator seed 920142 at 25406db9 lost committed entries after a rollback of every data directory. The fault's precondition was
-suspected, but was right. The region's three clocks had disagreed since its first election, so none of its 78 blocks had a time,
+suspected, but was right. The region's three clocks had disagreed since its first election, so none of its blocks had a time,
 and the writer waited for the creation time: no record existed. It now records a creation time of 0, which sorts before every
 other, so the first block with a time supersedes it. A restore took that 0 for another cluster, and now compares only the entry.
 Copying the time from the previous record was rejected: before a foreign log is identified, its index would be recorded as this
