@@ -107,6 +107,34 @@ refused until the heal, although four of seven replicas ran.
 On 21 real processes, with holders 0 to 2 killed for 45 s of an outage, 753 reads were answered with a
 longest gap of 0.1 s. The checkpoint number never decreased, also after old and wiped disks returned.
 
+## A follower that missed a readmission
+
+A follower that was down during another region's readmission served that region's lost balances: 1300,
+where the other replicas answered 1000 at the same checkpoint. A copy was discarded only if its height
+was below the new epoch's start, but the leader's messages can arrive before the follower executes the
+readmission. A target whose `accounts_height` was the backup's matched the lost layers, and raised their
+height above the start. In a busy region, a scan since the lost height did the same, durably.
+
+| Option | Verdict |
+|---|---|
+| Test the top layer's height instead of the matched one | Covers the target, but not the scan. Not built |
+| An epoch in every message and in the manifest | New peer and disk formats for what the view already has. Not built |
+| **A holder stores only heights that its own executed checkpoint covers** | Chosen |
+
+The store adds layers and pins heads only from the epoch's start up to the origin's height in the latest
+executed checkpoint. The view that admits a height of the new epoch therefore also discards the lost
+layers, and no stack on disk spans two epochs. After a restart the layers can be ahead of the view; they
+then accept no copy, which could be of the earlier epoch. Early messages wait in the queue, because dropping
+them would cost a retransmission whenever a follower executes just after its leader. They do not block it:
+the last chunk of a scan can wait for a whole outage. The cost is that a checkpoint becomes readable only
+after a majority has executed it, which was not measured in a drain.
+
+The simulator compares each remote read with the chain of its checkpoint, so it would have reported this
+answer. No seed was known to produce it. That takes one of the about 11% of seeds that lose a region, a
+follower whose execution lags its leader's messages across the whole readmission, and a read of an account
+that only lost blocks changed. The mirror's own simulation had no readmission, and gave all replicas each
+view at once. It now has both cases (`tests/simulation/readmission.rs`).
+
 ## Limits
 
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is

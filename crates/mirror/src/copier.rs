@@ -132,6 +132,9 @@ impl Copier {
         if is_too_new || request.first_id != self.get_next_id() || store.is_readable(origin) {
             return Ok(());
         }
+        if !store.is_valid_height(origin, height) {
+            return Ok(());
+        }
         (self.source.1, self.request_at_ms) = (true, now_ms + COPY_DELAY_MS);
         self.unanswered_count = 0;
         let copy = self.copy.take();

@@ -16,7 +16,7 @@ use zledger_types::{
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::epochs::find_start_height;
+use crate::epochs::{find_start_height, find_valid_heights};
 use crate::leader::{Context, Leader, Prober, PushReceiver};
 use crate::message::{LinkedDelta, Message, MirrorReplicaMessage, Outbox};
 use crate::mirror_replica::MirrorReplica;
@@ -321,9 +321,10 @@ impl Mirror {
         }
         let Some(mirror_replica) = &mut self.mirror_replica else { return Ok(()) };
         let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
-        for origin in self.config.iter_origins() {
-            let start_height = view.map_or(0, |view| find_start_height(view, origin));
-            mirror_replica.discard_origin_below(origin, start_height);
+        if let Some(view) = view {
+            for origin in self.config.iter_origins() {
+                mirror_replica.set_valid_heights(origin, find_valid_heights(view, origin));
+            }
         }
         mirror_replica.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {

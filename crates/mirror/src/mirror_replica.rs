@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 
 use zledger_types::view::RegionView;
 use zledger_types::{ProtocolVersion, RegionId};
@@ -19,6 +20,8 @@ use crate::target::Target;
 
 /// The leader's windows keep the queue far shorter. Further messages are dropped.
 const MAX_QUEUED_MESSAGES: usize = 64;
+/// Messages that wait for a checkpoint leave the rest of the queue free. Further ones are dropped.
+const MAX_POSTPONED_MESSAGES: usize = MAX_QUEUED_MESSAGES / 2;
 const STATUS_INTERVAL_MS: u64 = 250;
 /// Changes that no checkpoint has committed are committed after this long.
 const COMMIT_DELAY_MS: u64 = 3000;
@@ -95,19 +98,9 @@ impl MirrorReplica {
         self.rebuild_schedule.announce_fetching(view, is_view_current, &self.store, outbox);
     }
 
-    /// See [`Store::discard_origin_below`]. A replica that has not executed the readmission still
-    /// sends such copies. They would replace the new epoch's layers before those are pinned.
-    pub fn discard_origin_below(&mut self, origin: RegionId, start_height: u64) {
-        self.store.discard_origin_below(origin.index(), start_height);
-        self.queue.retain(|message| match message {
-            MirrorReplicaMessage::CopyReply(reply) if reply.request.origin == origin => {
-                reply.head.layer_height >= start_height
-            }
-            MirrorReplicaMessage::ScanChunk { origin: scanned, chunk } if *scanned == origin => {
-                chunk.height >= start_height
-            }
-            _ => true,
-        });
+    /// See [`Store::set_valid_heights`].
+    pub fn set_valid_heights(&mut self, origin: RegionId, valid_heights: RangeInclusive<u64>) {
+        self.store.set_valid_heights(origin.index(), valid_heights);
     }
 
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
@@ -135,7 +128,7 @@ impl MirrorReplica {
         self.store.discard_corrupted_layers();
         self.pacer.refill(now_ms);
         while self.pacer.has_budget()
-            && let Some(message) = self.queue.pop_front()
+            && let Some(message) = self.pop_ready_message()
         {
             self.apply_message(now_ms, message)?;
         }
@@ -157,6 +150,33 @@ impl MirrorReplica {
             self.clean_at_ms = now_ms;
         }
         Ok(())
+    }
+
+    /// Removes the first message that is not postponed.
+    fn pop_ready_message(&mut self) -> Option<MirrorReplicaMessage> {
+        let Some(index) = self.queue.iter().position(|it| !self.is_postponed(it)) else {
+            self.queue.truncate(MAX_POSTPONED_MESSAGES);
+            return None;
+        };
+        self.queue.remove(index)
+    }
+
+    /// Returns whether `message` needs a checkpoint that this replica has not executed. The store
+    /// would refuse it, and a follower often executes a checkpoint just after its leader's messages.
+    fn is_postponed(&self, message: &MirrorReplicaMessage) -> bool {
+        match message {
+            MirrorReplicaMessage::Target(target) => self.copiers.keys().any(|origin| {
+                target.heads[origin.index()]
+                    .is_some_and(|head| self.store.is_future_height(origin.index(), head.height))
+            }),
+            MirrorReplicaMessage::Delta { origin, delta } => {
+                self.store.is_future_height(origin.index(), delta.height)
+            }
+            MirrorReplicaMessage::ScanChunk { origin, chunk } => {
+                chunk.is_last && self.store.is_future_height(origin.index(), chunk.height)
+            }
+            MirrorReplicaMessage::CopyReply(_) => false,
+        }
     }
 
     fn rebuild_if_due(
@@ -182,7 +202,11 @@ impl MirrorReplica {
     /// Returns whether `view` has the checkpoint of the leader's target.
     fn is_view_current(&self, view: &RegionView) -> bool {
         let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
-        self.target.as_ref().is_some_and(|target| target.number <= latest_number)
+        let queued_target = self.queue.iter().rev().find_map(|message| match message {
+            MirrorReplicaMessage::Target(target) => Some(target),
+            _ => None,
+        });
+        queued_target.or(self.target.as_ref()).is_some_and(|target| target.number <= latest_number)
     }
 
     fn apply_message(&mut self, now_ms: u64, message: MirrorReplicaMessage) -> io::Result<()> {
@@ -229,7 +253,8 @@ impl MirrorReplica {
         origin: usize,
         chunk: &ScanChunk,
     ) -> io::Result<()> {
-        if !self.store.can_apply(origin, chunk.since_height, chunk.height) {
+        let can_write = if chunk.is_last { Store::can_apply } else { Store::can_extend };
+        if !can_write(&self.store, origin, chunk.since_height, chunk.height) {
             return Ok(());
         }
         let slot = &mut self.scans[origin];
@@ -317,7 +342,7 @@ mod tests {
 
     /// Returns the height of a store that was at 200, and whether it serves the origin, after
     /// another replica's copy at `layer_height`.
-    fn receive_copy(start_height: u64, layer_height: u64) -> (u64, bool) {
+    fn receive_copy(valid_heights: RangeInclusive<u64>, layer_height: u64) -> (u64, bool) {
         let regions = ["sg", "fra"].map(|name| Region {
             name: name.to_owned(),
             banks: Vec::new(),
@@ -345,16 +370,21 @@ mod tests {
             next_id: None,
             is_legacy: false,
         }));
-        replica.discard_origin_below(ORIGIN, start_height);
+        replica.set_valid_heights(ORIGIN, valid_heights);
         replica.run_step(10_000, None, false).unwrap();
         (replica.store.get_height(ORIGIN.index()), replica.store.is_readable(ORIGIN.index()))
     }
 
     #[test]
     fn readmission_discards_the_layers_and_copies_of_an_earlier_epoch() {
-        assert_eq!(receive_copy(0, 99), (200, true));
-        assert_eq!(receive_copy(100, 100), (200, true));
-        assert_eq!(receive_copy(100, 99), (200, false));
-        assert_eq!(receive_copy(201, 200), (0, false));
+        assert_eq!(receive_copy(0..=300, 99), (200, true));
+        assert_eq!(receive_copy(100..=300, 100), (200, true));
+        assert_eq!(receive_copy(100..=300, 99), (200, false));
+        assert_eq!(receive_copy(201..=300, 200), (0, false));
+    }
+
+    #[test]
+    fn copy_is_refused_below_layers_of_an_unknown_epoch() {
+        assert_eq!(receive_copy(0..=199, 99), (200, false));
     }
 }

@@ -11,6 +11,7 @@ mod manifest;
 mod merge;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_storage::{Disk, is_damage};
@@ -43,6 +44,8 @@ pub struct Store {
     contents: Contents,
     /// For each origin, the highest height known to have the same accounts as the top layer.
     heights: Vec<u64>,
+    /// For each origin, see [`Self::set_valid_heights`].
+    valid_heights: Vec<RangeInclusive<u64>>,
     merge: Option<Merge>,
     is_dirty: bool,
     /// The error of each layer that was discarded since [`Self::take_damage`].
@@ -90,6 +93,7 @@ impl Store {
             manifest_slots,
             manifest_sequence: manifest.sequence,
             heights: (0..region_count).map(|origin| contents.get_top_height(origin)).collect(),
+            valid_heights: vec![0..=0; region_count],
             contents,
             merge: None,
             is_dirty: true,
@@ -138,6 +142,11 @@ impl Store {
 
     /// Returns whether the changes in `(since_height, height]` would give a newer exact state.
     pub fn can_apply(&self, origin: usize, since_height: u64, height: u64) -> bool {
+        self.is_valid_height(origin, height) && self.can_extend(origin, since_height, height)
+    }
+
+    /// Like [`Self::can_apply`], but `height` may become valid later, as that of a scan does.
+    pub fn can_extend(&self, origin: usize, since_height: u64, height: u64) -> bool {
         (since_height..height).contains(&self.heights[origin])
             && self.contents.layers[origin].len() < MAX_LAYER_COUNT
     }
@@ -195,7 +204,10 @@ impl Store {
     /// Matches only the top layer, which is never an inner boundary of the merge in progress.
     fn match_head(&mut self, origin: usize, head: &TargetHead) -> Option<PinnedHead> {
         let layer_height = self.contents.get_top_height(origin);
-        if origin == self.own_region || head.height < layer_height {
+        if origin == self.own_region
+            || head.height < layer_height
+            || !self.is_valid_height(origin, head.height)
+        {
             return None;
         }
         let height = &mut self.heights[origin];
@@ -280,11 +292,25 @@ impl Store {
         }
     }
 
-    /// Discards the copy of `origin` if it is not empty, and its height is below `start_height`.
-    pub fn discard_origin_below(&mut self, origin: usize, start_height: u64) {
-        if (1..start_height).contains(&self.heights[origin]) {
+    /// Sets the heights that are known to be on the current chain of `origin`, and discards a copy
+    /// that is below them. The store adds layers and pins heads only at these heights.
+    pub fn set_valid_heights(&mut self, origin: usize, valid_heights: RangeInclusive<u64>) {
+        if (1..*valid_heights.start()).contains(&self.heights[origin]) {
             self.discard_layers(origin, 0);
         }
+        self.valid_heights[origin] = valid_heights;
+    }
+
+    /// Returns whether `height` is above the valid heights, so that its chain is not known yet.
+    pub fn is_future_height(&self, origin: usize, height: u64) -> bool {
+        height > *self.valid_heights[origin].end()
+    }
+
+    /// Returns whether `height` is valid, and on the same chain as the stored layers. After a
+    /// restart those can be above the valid heights, and of a later epoch.
+    pub fn is_valid_height(&self, origin: usize, height: u64) -> bool {
+        self.valid_heights[origin].contains(&height)
+            && !self.is_future_height(origin, self.heights[origin])
     }
 
     /// Discards the layers of `origin` from `index` on.

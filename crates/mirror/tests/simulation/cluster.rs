@@ -30,6 +30,8 @@ pub struct Replica {
     pub process: Option<(Mirror, MirrorReader)>,
     /// A slow replica is polled less often.
     pub poll_interval_ms: u64,
+    /// While set, the mirror gets messages but no views, as on a follower that lags in execution.
+    pub is_execution_paused: bool,
 }
 
 pub struct RegionState {
@@ -106,6 +108,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
             counters: Arc::default(),
             process: None,
             poll_interval_ms: TICK_MS,
+            is_execution_paused: false,
         }
     };
     RegionState {
@@ -143,7 +146,10 @@ impl RegionState {
 
     fn publish_view(&mut self, now: Now) {
         let view = Arc::new(self.view.clone());
-        self.iter_mirrors().for_each(|mirror| mirror.handle_view(now, view.clone()));
+        let executing = self.replicas.iter_mut().filter(|replica| !replica.is_execution_paused);
+        for (mirror, _) in executing.filter_map(|replica| replica.process.as_mut()) {
+            mirror.handle_view(now, view.clone());
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod model;
 mod narrow_links;
 mod outages;
 mod random_faults;
+mod readmission;
 mod restore;
 mod upgrade;
 

@@ -22,6 +22,7 @@ pub struct Model {
     accounts_height: u64,
     /// Distinguishes the roots of the seals after each restore.
     pub restore_count: u8,
+    readmissions: Option<Box<ReadmissionSummary>>,
     /// Every value after [`INITIAL_HEIGHT`], by index and height.
     history: BTreeMap<(u64, u64), Account>,
     /// The index of the account that changed last.
@@ -53,6 +54,7 @@ impl Model {
             height: INITIAL_HEIGHT,
             accounts_height: INITIAL_HEIGHT,
             restore_count: 0,
+            readmissions: None,
             history: BTreeMap::new(),
             last_changed_index: 0,
         }
@@ -80,6 +82,18 @@ impl Model {
         }
         let accounts = accounts.into_values().collect();
         AccountChanges { previous_height, height: self.height, accounts }
+    }
+
+    /// Continues this backup in epoch 1 at `start_height`, without changing an account.
+    pub fn start_epoch(&mut self, start_height: u64) {
+        let base = TreeHead { size: self.height, root: self.compute_root() };
+        self.readmissions = Some(Box::new(ReadmissionSummary {
+            epochs: vec![EpochStart { region: self.region, epoch: 1, base, start_height }],
+            shortfalls: BTreeMap::new(),
+            abandoned_counts: BTreeMap::new(),
+        }));
+        self.restore_count += 1;
+        self.height = start_height;
     }
 
     pub fn get_account(&self, index: u64, height: u64) -> Option<Account> {
@@ -122,7 +136,7 @@ impl Model {
             totals: BTreeMap::new(),
             channels: Vec::new(),
             checkpoints: TreeHead::default(),
-            readmissions: Default::default(),
+            readmissions: self.readmissions.clone(),
             concealment: None,
         };
         Arc::new(CertifiedHead { head, signatures: Vec::new() })
