@@ -159,9 +159,39 @@ mod tests {
         }
     }
 
+    #[allow(unsafe_code, reason = "no safe call can depend on a CPU feature detected at run time")]
+    fn hash_with_each_instruction_set(columns: &MessageColumns) -> Vec<(&str, [Lanes; 2])> {
+        let mut digests = vec![
+            ("portable", hash_columns(columns)),
+            ("best", hash_with_best_instructions(columns)),
+        ];
+        #[cfg(target_arch = "x86_64")]
+        {
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the CPU has the feature that the function enables.
+                digests.push(("avx2", unsafe { hash_with_avx2(columns) }));
+            }
+            if is_x86_feature_detected!("avx512vl") {
+                // SAFETY: the CPU has the feature that the function enables.
+                digests.push(("avx512vl", unsafe { hash_with_avx512(columns) }));
+            }
+        }
+        digests
+    }
+
     #[test]
-    fn detected_instructions_give_the_portable_digests() {
-        let columns = StdRng::seed_from_u64(1).random();
-        assert_eq!(hash_with_best_instructions(&columns), hash_columns(&columns));
+    fn each_available_instruction_set_gives_the_digests_of_the_library() {
+        let mut random = StdRng::seed_from_u64(1);
+        let extremes = [0, u64::MAX].map(|word| [[word; LANE_COUNT]; WORD_COUNT]);
+        for columns in extremes.into_iter().chain((0..100).map(|_| random.random())) {
+            let expected: [_; LANE_COUNT] = std::array::from_fn(|lane| {
+                let message = columns.map(|lanes| lanes[lane].to_le_bytes());
+                SipHasher13::new().hash(message.as_flattened())
+            });
+            let expected = [expected.map(|it| it.h1), expected.map(|it| it.h2)];
+            for (instruction_set, digests) in hash_with_each_instruction_set(&columns) {
+                assert_eq!(digests, expected, "{instruction_set}");
+            }
+        }
     }
 }
