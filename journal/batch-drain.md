@@ -137,6 +137,9 @@ outbox and applies that. The old loop would save those 15 to 27 ns, but it is a 
 That refusal is needed. The design assumed that a rejected plan could always fall back to the outbox. But after a wrong plan has released another payer's money,
 the outbox's own hold is no longer covered, and the old loop panicked on every replica. Such outcomes are now ignored.
 
+The same panic remained on a stopped channel: final outcomes behind a skipped hold kept the old loop, and a verdict and a readmission's outcomes assumed that their holds end.
+All three now end holds through the plan's check, and refuse a hold batch index that a wrong plan has set too high. The uncovered holds stay open; nothing repairs them.
+
 The planned threshold of 1,024 unresolved holds would have covered live traffic, which has a round trip's worth in transit, and reads them from the page cache.
 
 ### Detecting a wrong plan

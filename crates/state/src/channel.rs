@@ -12,6 +12,7 @@ mod plan;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -20,9 +21,8 @@ use zledger_types::encoding::Format;
 use zledger_types::service::OutgoingCursors;
 use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, RegionId, ReleasePlan, Stream,
-    Transfer,
+    CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch, HoldLocation,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, RegionId, ReleasePlan, Stream, Transfer,
 };
 
 use crate::balances::Balances;
@@ -249,17 +249,38 @@ impl Channel {
         let Some(skips) = is_next.then(|| self.list_final_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
         };
+        let previous_closure = self.closure.clone();
         self.closure.final_head = Some(final_head.clone());
         self.closure
             .skipped
             .extend((skipped_count > 0).then_some(cursor..channel_batch.first_sequence));
-        match self.closure.skipped.is_empty() {
-            true => self.resolve_holds(channel_batch, skips, balances, outbox),
-            false => self.resolve_later_holds(channel_batch, skips, balances, outbox),
+        let result = match self.closure.skipped.is_empty() {
+            true => self.resolve_holds(channel_batch, skips, balances, outbox)?,
+            false => self.resolve_later_holds(channel_batch, skips, balances, outbox)?,
+        };
+        if !result.is_resolution() {
+            self.closure = previous_closure;
         }
+        Ok(result)
+    }
+
+    /// Reads unresolved holds of the tree. Returns `None` if a wrong plan has moved
+    /// `resolving_index` past the first of `sequences`.
+    fn read_unresolved_holds(
+        &self,
+        sequences: Range<u64>,
+        outbox: &impl Outbox,
+    ) -> io::Result<Option<Vec<Transfer>>> {
+        let read_channel_batch = |index| outbox.read_channel_batch(self.peer, Stream::Holds, index);
+        let resolving = HoldBatch::decode(&read_channel_batch(self.resolving_index)?)?;
+        let indexes = self.resolving_index..self.hold_tree.size();
+        (resolving.first_sequence <= sequences.start)
+            .then(|| HoldBatch::read_holds(sequences, indexes, read_channel_batch))
+            .transpose()
     }
 
     /// Ends holds behind the oldest open one, whose channel batch and time stay those of the channel.
+    /// The result is `Ignored` as for [`Self::resolve_holds`].
     fn resolve_later_holds(
         &mut self,
         channel_batch: &OutcomeBatch,
@@ -267,22 +288,13 @@ impl Channel {
         balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let sequences = channel_batch.first_sequence..channel_batch.get_end();
-        let indexes = self.resolving_index..self.hold_tree.size();
-        let read_channel_batch = |index| outbox.read_channel_batch(self.peer, Stream::Holds, index);
-        let holds = HoldBatch::read_holds(sequences.clone(), indexes, read_channel_batch)?;
-        let mut refunded = Vec::new();
-        for ((offset, sequence), transfer) in (0..).zip(sequences).zip(&holds) {
-            if skips.binary_search(&offset).is_ok() {
-                self.unsent.record_skip(transfer);
-                continue;
-            }
-            let payer =
-                balances.accounts.find(transfer.debit_account).expect("a hold has an account");
-            let reason = channel_batch.find_refusal(sequence);
-            balances.resolve(payer, transfer, reason.is_some());
-            record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
-        }
+        let holds = self.read_unresolved_holds(channel_batch.get_sequences(), outbox)?;
+        // The location must be valid, but `end_holds` does not read it.
+        let first_sequence = channel_batch.get_end();
+        let next_hold = HoldLocation { channel_batch_index: 0, first_sequence, time_ms: 0 };
+        let plan = holds.and_then(|holds| ReleasePlan::new(channel_batch, &holds, next_hold));
+        let refunded = plan.and_then(|it| self.end_holds((channel_batch, &it), &skips, balances));
+        let Some(refunded) = refunded else { return Ok(CommandResult::Ignored) };
         self.view.resolved_count += u64::from(channel_batch.count);
         Ok(self.complete_resolution(refunded, skips))
     }
@@ -412,23 +424,5 @@ impl Channel {
             Stream::Outcomes => self.outcome_tree.push(leaf),
         }
         outbox.append_leaf(self.peer, stream, leaf)
-    }
-}
-
-/// Counts the release of `transfer`, or its refund for `reason`, which it also adds to `refunded`.
-#[inline]
-fn record_ending(
-    (banks, flows): (&mut BankCounters, &mut BTreeMap<Currency, Flows>),
-    transfer: &Transfer,
-    reason: Option<Reason>,
-    refunded: &mut Vec<Transfer>,
-) {
-    banks.record_resolution(transfer, reason);
-    let flows = flows.entry(transfer.currency).or_default();
-    if reason.is_some() {
-        flows.refunded.record(transfer.amount);
-        refunded.push(transfer.clone());
-    } else {
-        flows.released.record(transfer.amount);
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use zledger_types::{
-    ChannelVerdict, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal, Stream,
+    ChannelVerdict, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal,
 };
 
 use super::Channel;
@@ -31,8 +31,10 @@ impl Channel {
         if !is_next || self.list_skips(outcomes).is_none() {
             return Ok(CommandResult::Ignored);
         }
-        self.view.delivered_outcome_batches += 1;
-        self.resolve_open_holds(outcomes, balances, outbox)
+        let result = self.resolve_open_holds(outcomes, balances, outbox)?;
+        let is_complete = self.get_resolved_prefix() >= outcomes.get_end();
+        self.view.delivered_outcome_batches += u64::from(is_complete);
+        Ok(result)
     }
 
     /// Ends the open ones among the next [`MAX_CHANNEL_BATCH_SIZE`] holds below `end_sequence`.
@@ -49,11 +51,9 @@ impl Channel {
         if end_sequence <= first_sequence {
             return Ok(CommandResult::Ignored);
         }
-        let holds = HoldBatch::read_holds(
-            first_sequence..end_sequence,
-            self.resolving_index..self.hold_tree.size(),
-            |index| outbox.read_channel_batch(self.peer, Stream::Holds, index),
-        )?;
+        let Some(holds) = self.read_unresolved_holds(first_sequence..end_sequence, outbox)? else {
+            return Ok(CommandResult::Ignored);
+        };
         let refusals = (0..).zip(&holds).filter_map(|(offset, hold)| {
             let cancellation = self.unsent.masks.find_reason(first_sequence + u64::from(offset));
             let reason: Reason = cancellation.or(verdict.get_refusal(hold.get_key()))?;
@@ -63,7 +63,8 @@ impl Channel {
         self.resolve_open_holds(&OutcomeBatch { first_sequence, count, refusals }, balances, outbox)
     }
 
-    /// No hold before `outcomes` is open, and `outcomes` refuses each cancelled one.
+    /// No hold before `outcomes` is open, and `outcomes` refuses each cancelled one. It stops at the
+    /// first run that a wrong plan has left uncovered.
     fn resolve_open_holds(
         &mut self,
         outcomes: &OutcomeBatch,
@@ -80,7 +81,13 @@ impl Channel {
                 None => self.resolve_holds(&outcomes, skips, balances, outbox)?,
                 Some(_) => self.resolve_skipped_holds(&outcomes, skips, balances, outbox)?,
             };
-            let (refunded, skips) = result.get_resolution().expect("the holds have ended");
+            let Some((refunded, skips)) = result.get_resolution() else {
+                return Ok(if runs.is_empty() {
+                    result
+                } else {
+                    CommandResult::ResolvedRuns(runs)
+                });
+            };
             let (refunded, skips) = (refunded.to_vec(), skips.to_vec());
             runs.push(ResolvedRun { outcomes, refunded, skips, was_skipped: skipped.is_some() });
         }
@@ -96,6 +103,9 @@ impl Channel {
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
         let result = self.resolve_later_holds(outcomes, skips, balances, outbox)?;
+        if !result.is_resolution() {
+            return Ok(result);
+        }
         self.closure.skipped[0].start = outcomes.get_end();
         self.closure.skipped.retain(|range| !Range::is_empty(range));
         let prefix = self.get_resolved_prefix();

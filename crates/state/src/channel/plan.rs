@@ -11,7 +11,7 @@ use zledger_types::{
     PayerSum, ReleasePlan, Stream, Tally, Transfer,
 };
 
-use super::{Channel, record_ending};
+use super::Channel;
 use crate::balances::Balances;
 use crate::index::RowIndex;
 use crate::{CommandResult, Outbox};
@@ -88,6 +88,23 @@ impl Channel {
         skips: &[u32],
         balances: &mut Balances,
     ) -> Option<CommandResult> {
+        let refunded = self.end_holds((outcomes, plan), skips, balances)?;
+        self.view.resolved_count = outcomes.get_end();
+        self.resolving_index = plan.next_hold.channel_batch_index;
+        self.view.oldest_held_time_ms =
+            (self.view.resolved_count < self.view.sent_count).then_some(plan.next_hold.time_ms);
+        let result = self.complete_resolution(refunded, skips.to_vec());
+        self.unsent.clear_masks_before(plan.next_hold.first_sequence);
+        Some(result)
+    }
+
+    /// Like [`Self::apply_plan`], but moves no cursor. Returns the refunded transfers.
+    pub(super) fn end_holds(
+        &mut self,
+        (outcomes, plan): (&OutcomeBatch, &ReleasePlan),
+        skips: &[u32],
+        balances: &mut Balances,
+    ) -> Option<Vec<Transfer>> {
         let CheckedPlan { rows, releases } = self.check_plan((outcomes, plan), skips, balances)?;
         let (release_rows, refusal_rows) = rows.split_at(plan.releases.len());
         for (&row, sum) in release_rows.iter().zip(&plan.releases) {
@@ -106,17 +123,12 @@ impl Channel {
                 self.unsent.record_skip(transfer);
             } else {
                 balances.resolve(row, transfer, true);
-                let counters = (&mut self.banks, &mut self.flows);
-                record_ending(counters, transfer, Some(refusal.reason), &mut refunded);
+                self.banks.record_resolution(transfer, Some(refusal.reason));
+                self.flows.entry(transfer.currency).or_default().refunded.record(transfer.amount);
+                refunded.push(transfer.clone());
             }
         }
-        self.view.resolved_count = outcomes.get_end();
-        self.resolving_index = plan.next_hold.channel_batch_index;
-        self.view.oldest_held_time_ms =
-            (self.view.resolved_count < self.view.sent_count).then_some(plan.next_hold.time_ms);
-        let result = self.complete_resolution(refunded, skips.to_vec());
-        self.unsent.clear_masks_before(plan.next_hold.first_sequence);
-        Some(result)
+        Some(refunded)
     }
 
     fn check_plan(

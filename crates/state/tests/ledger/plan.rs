@@ -9,6 +9,7 @@ use zledger_types::*;
 
 use crate::cancellation::{receive_holds, stop_channel};
 use crate::region::*;
+use crate::stopped_channels::{administer, approve_readmission, create_verdict, raise_alarm};
 
 const OPENING_BALANCE: u64 = 1_000_000;
 const PAYER_COUNT: u64 = 12;
@@ -307,4 +308,112 @@ fn channel_that_stops_inside_a_hold_batch_after_planned_outcomes_ends_every_hold
         assert!(execution.results.commands[0].is_resolution());
     }
     drain.assert_final_balances();
+}
+
+/// The ways in which the holds of a stopped channel end.
+#[derive(Clone, Copy, Debug)]
+enum Ending {
+    FinalOutcomes,
+    Verdict,
+    Readmission,
+}
+
+type PlanEdit = fn(&mut ReleasePlan, &OutcomeBatch);
+
+/// Wrong plans that the state admits, after which some open holds cannot end.
+const WRONG_PLAN_EDITS: [PlanEdit; 3] = [
+    // The excess is above the amount of a skipped hold.
+    |plan, _| plan.releases[0].amount += 100,
+    |plan, outcomes| {
+        let hold = find_refused(plan, outcomes, true);
+        hold.amount = Amount::new(hold.amount.get() + 1).unwrap();
+    },
+    |plan, _| plan.next_hold.channel_batch_index += 1,
+];
+
+/// Executes an edited plan, stops the channel, and tries to end every hold. With `has_skipped_hold`,
+/// the closure skips one hold. Returns the number of holds that stay open.
+fn end_holds_after_plan(edit: PlanEdit, ending: Ending, has_skipped_hold: bool) -> u64 {
+    let mut drain = Drain::create(2);
+    // Short hold batches in the tree let the state admit an index that is too high.
+    let (payer, currency) = get_payer(PAYER_COUNT - 1);
+    for _ in 0..2 {
+        let transfer = Transfer { currency, ..create_transfer(payer, create_id(B, 0), 1) };
+        drain.source.submit(Request::Transfer(transfer));
+        drain.source.add_signing_point();
+    }
+    let mut plan = drain.create_plan(0);
+    edit(&mut plan, &drain.outcomes[0]);
+    let result = drain.deliver_outcomes(0, Some(plan)).0;
+    assert!(matches!(result, CommandResult::ResolvedWithSkips(..)), "{result:?}");
+    let Drain { mut source, mut destination, outcomes, .. } = drain;
+    [&mut source, &mut destination].into_iter().for_each(raise_alarm);
+    let final_head = destination.add_signing_point();
+    let create_final_outcomes = |index: usize| {
+        let skipped_count = u64::from(has_skipped_hold && index == 1);
+        let sequences = outcomes[index].get_sequences();
+        let outcomes = outcomes[index].slice(sequences.start + skipped_count..sequences.end);
+        Command::DeliverFinalOutcomes(final_head.clone(), outcomes, skipped_count)
+    };
+    apply_checked_command(&mut source, create_final_outcomes(1));
+    let commands: Vec<_> = match ending {
+        Ending::FinalOutcomes => (2..outcomes.len()).map(create_final_outcomes).collect(),
+        Ending::Verdict => {
+            let verdict = create_verdict(HoldEnding::Refund, &[]);
+            assert_eq!(administer(&mut source, verdict), Outcome::Settled);
+            vec![Command::ApplyVerdict(B, HOLD_COUNT); outcomes.len()]
+        }
+        Ending::Readmission => {
+            let mut head = approve_readmission(&mut source).add_signing_point();
+            std::sync::Arc::make_mut(&mut head).head.channels[A.index()].decided_count = HOLD_COUNT;
+            source.apply(Command::Control(Control::RecordHeads { head, dependencies: Vec::new() }));
+            let batches = (0..).zip(outcomes.iter().cloned()).skip(1);
+            batches.map(|(index, batch)| Command::DeliverLateOutcomes(B, index, batch)).collect()
+        }
+    };
+    commands.into_iter().for_each(|command| apply_checked_command(&mut source, command));
+    HOLD_COUNT - source.ledger.get_view().peers[B.index()].resolved_count
+}
+
+/// Checks the invariants, and that an ignored `command` changes nothing.
+fn apply_checked_command(source: &mut TestRegion, command: Command) {
+    let get_state = |source: &mut TestRegion| {
+        source.add_signing_point();
+        let view = source.ledger.get_view();
+        let channel = format!("{:?}", (&view.peers[B.index()], &view.channels[B.index()].closure));
+        (channel, source.ledger.get_accounts_digest())
+    };
+    let previous = get_state(source);
+    let result = source.apply(command).results.commands.remove(0);
+    let state = get_state(source);
+    if result == CommandResult::Ignored {
+        assert_eq!(state, previous);
+    }
+}
+
+fn assert_wrong_plans_leave_holds_open(ending: Ending) {
+    for has_skipped_hold in [false, true] {
+        let is_skipped = has_skipped_hold && matches!(ending, Ending::FinalOutcomes);
+        let expected_count = u64::from(is_skipped);
+        assert_eq!(end_holds_after_plan(|_, _| {}, ending, has_skipped_hold), expected_count);
+        for (index, edit) in WRONG_PLAN_EDITS.into_iter().enumerate() {
+            let open_count = end_holds_after_plan(edit, ending, has_skipped_hold);
+            assert!(open_count > expected_count, "edit {index}, skipped: {has_skipped_hold}");
+        }
+    }
+}
+
+#[test]
+fn final_outcomes_after_a_wrong_plan_leave_uncovered_holds_open() {
+    assert_wrong_plans_leave_holds_open(Ending::FinalOutcomes);
+}
+
+#[test]
+fn verdict_after_a_wrong_plan_leaves_uncovered_holds_open() {
+    assert_wrong_plans_leave_holds_open(Ending::Verdict);
+}
+
+#[test]
+fn readmission_after_a_wrong_plan_leaves_uncovered_holds_open() {
+    assert_wrong_plans_leave_holds_open(Ending::Readmission);
 }

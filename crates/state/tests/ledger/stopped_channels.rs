@@ -16,18 +16,18 @@ fn create_hold(sequence: u16) -> Transfer {
     Transfer { id, ..create_transfer(create_id(A, 0), create_id(B, 0), 1) }
 }
 
-fn administer(region: &mut TestRegion, action: AdminAction) -> Outcome {
+pub fn administer(region: &mut TestRegion, action: AdminAction) -> Outcome {
     let request = AdminRequest { id: TransferId([0; 16]), operator: CredentialId([0; 32]), action };
     region.submit(Request::Administer(request.into()))
 }
 
-fn create_verdict(ending: HoldEnding, exceptions: &[u16]) -> AdminAction {
+pub fn create_verdict(ending: HoldEnding, exceptions: &[u16]) -> AdminAction {
     let exceptions = exceptions.iter().map(|&sequence| create_hold(sequence).get_key()).collect();
     let justification = "case 7".into();
     AdminAction::DecideHolds(ChannelVerdict { destination: B, ending, exceptions, justification })
 }
 
-fn raise_alarm(region: &mut TestRegion) {
+pub fn raise_alarm(region: &mut TestRegion) {
     let alarm = Alarm { region: B, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
     region.apply(Command::Control(Control::RaiseAlarm(Arc::new(alarm))));
 }
@@ -61,7 +61,7 @@ fn close_channel() -> TestRegion {
 }
 
 /// Approves epoch 1 of B in `a`, and returns the rebuilt region, which has abandoned its hold 0.
-fn approve_readmission(a: &mut TestRegion) -> TestRegion {
+pub fn approve_readmission(a: &mut TestRegion) -> TestRegion {
     let mut b = TestRegion::new(B, &[5]);
     b.submit(Request::Transfer(create_transfer(create_id(B, 0), create_id(A, 0), 5)));
     b.add_signing_point();
