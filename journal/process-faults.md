@@ -95,6 +95,7 @@ Only the second can fail the test of 0.1, as can any stall beyond the commands' 
 `closed_loop_survives_a_wipe_and_a_restored_disk` gave a restored replica 2 s to log its start, and then replaced its disk again. At a load average of 200,
 two of four starts had logged nothing; 12 runs at 170 passed. No promise was violated. The cause of the slow starts was not traced. The scenario now also waits
 until the replica is ready, with the new action `wait_until_ready`, and its assertions are unchanged.
+Those waits removed every fault during a recovery, so the scenario begins with restores, a wipe and a kill that do not wait. No assertion depends on their timing.
 
 The auditor's tests had the same flaw. They pass `--timeout` to end the wait for a silent server, and at a load average of 326 a healthy one missed
 1 s. The command rightly reported that region as unchecked. Their timeouts of 1 to 3 s are now 8 s, with the same assertions.

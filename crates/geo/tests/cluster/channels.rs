@@ -204,6 +204,8 @@ fn backlog_starts_at_a_bounded_rate_and_accelerates_to_the_receivers_rate() {
     };
     let samples = (0..500).map(sample_sent_bytes);
     let samples: Vec<u64> = samples.skip_while(|&bytes| bytes < 100_000).collect();
+    // The drain begins within the first sample, which therefore has no lower bound.
+    assert!(samples[0] < 1_100_000, "{samples:?}");
     assert!(samples[1..10].iter().all(|bytes| (800_000..1_100_000).contains(bytes)), "{samples:?}");
     // The initial rate would carry 45 MB in these 0.9 s.
     assert!(samples[..45].iter().sum::<u64>() > 55_000_000, "{samples:?}");

@@ -96,7 +96,7 @@ fn without_a_time_zone_a_closed_statement_has_the_elements_of_release_0_3() {
     let document = encode_statement("2027-01-08", "UTC", time, false);
     let balance_times = ["2027-01-08T00:00:00Z", "2027-01-08T23:59:59.999Z"];
     assert_eq!(list_texts(&document, "DtTm"), [&balance_times[..], &[time; 4]].concat());
-    assert_eq!(list_texts(&document, "AcctSvcrRef")[0], "7-0");
+    assert_eq!(list_texts(&document, "AcctSvcrRef"), ["7-0", "7-0-104433f75186"]);
     for name in ["ElctrncSeqNb", "TxId", "RltdDts"] {
         assert!(!document.contains(name), "{name}: {document}");
     }

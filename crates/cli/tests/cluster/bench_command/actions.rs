@@ -123,6 +123,15 @@ async fn closed_loop_survives_a_wipe_and_a_restored_disk() {
         { action = "set_load", transfers_per_second = "max" },
         { action = "run", seconds = 1, label = "closed" },
         { action = "set_load", transfers_per_second = 100 },
+        # These faults do not wait for the recovery from the previous one.
+        { action = "restore_disk", region = "sg", target = 1 },
+        { action = "run", seconds = 0.2 },
+        { action = "restore_disk", region = "sg", target = 1 },
+        { action = "wipe", region = "sg", target = 1 },
+        { action = "kill", region = "sg", target = 0 },
+        { action = "restart", region = "sg", target = 0 },
+        { action = "wait_until_ready", region = "sg", target = "all" },
+        # Each of these starts must reach the log line that the test reads.
         { action = "restore_disk", region = "sg", target = 1 },
         { action = "run", seconds = 2 },
         { action = "wait_until_ready", region = "sg", target = 1 },
