@@ -157,7 +157,39 @@ On another idle machine, `fio` timed 12 jobs of synced 4 kB writes beside 21 bul
 
 **The padding's result is inconclusive.** It is not monotonic, and the probe has none of its stalls of 45 to 65 ms. In the probe, the size of a burst sets the p99 more than the rate does.
 
+### Where a slow request waits
+
+0b2b2900, an experiment that is not on main, splits each local write into stages; its `journal/latency-stages.md` defines them. Four runs on an idle machine had 3 x 7 replicas,
+the reference load, 3 million accounts per region and 4 million buffered transfers each, and checked no answers. Each row is one drain or a part of one. A variant alternated with its drain's
+own settings every 0.4 s. The wait before a second outage took over 100 s, so only run 2 reached a second drain, and only its first 2 s.
+
+| Run | Settings | Thousand holds and outcomes/s | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 1 to 4 | Baseline | | 2.8-3.2 | 4.7-5.3 |
+| 1 to 4 | Outage | | 2.9-3.3 | 5.8-6.4 |
+| 2 | Outage without the scrub, syncs of derived files or maintenance | | 3.0 | 5.5 |
+| 1 | The pacer | 402 | 4.2 | 8.3 |
+| 2 | A fixed rate | 843 | 4.5 | 8.6 |
+| 2 | Spare followers are sent entries at once; after 3 ms, not 10 | 835; 837 | 5.0; 4.8 | 9.9; 8.8 |
+| 2 | A fixed rate without background work; and one sync up to 128 kB | 750; 835 | 4.7; 4.7 | 8.8; 8.7 |
+| 3 | A fixed rate without syncs of derived files | 840 | 4.7 | 9.0 |
+| 3 | A signing point after a weight of 6,000; of 60,000 | 847; 844 | 4.7; 4.8 | 9.0; 9.4 |
+| 4 | A fixed rate, shared leaves, and background I/O of 64 kB | 793 | 5.2 | 10.8 |
+
+| Mean of the slowest 2% in run 2, ms | Until the service | Waiting for a round | Send | The majority's sync | Executor, with its queue | Wake-up and reply |
+|---|---|---|---|---|---|---|
+| Baseline | 0.8 | 1.8 | 0.5 | 1.2 | 0.2 | 0.9 |
+| Outage | 1.9 | 1.4 | 0.5 | 1.0 | 0.2 | 1.2 |
+| Drain at 843,000/s | 1.5 | 2.5 | 0.8 | 2.2 | 0.2 | 1.4 |
+
+- **Twice the rate cost only 0.3 ms of p99,** in two runs whose baselines were both 5.3 ms. So most of the rise does not follow the rate. The pacer counts a request as slow
+  from 1.4 to 1.8 times the normal p99, which is about where that flat part lies, and so it gives up half of its rate for almost nothing. The curve above 850,000/s is unmeasured on this build.
+- **The executor delays nobody.** Signing points changed nothing, and cheaper execution helps only by freeing cores.
+- **The sync and the wait for the previous round are half of the rise.** The rest is before the service and after execution, where a task waits for a thread, and that part also rises in an outage.
+- **No variant gained,** apart from stopping the background work in the outage. Run 4 changed two things, and was the worst.
+
 ### Wrong guesses
 
-- **That the bytes on the device limit the drain,** [above](#what-it-shows) and in the design's device cost. That cost fell to a third, and the drain got no shorter. What limits it is not established.
+- **That signing points, the spare followers' bursts or large background writes cause the slow requests.** See above.
+- **That the bytes on the device limit the drain,** [above](#what-it-shows) and in the design's device cost. That cost fell to a third, and the drain got no shorter.
 - **That the device allows only about 450 MB/s** within the ratio, so that 10 s needs at most 28 B written per transfer and no reads. That was concluded from the padding alone. The probe ran 1,000 MB/s in small writes at a p99 of 2.3 ms.
