@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use zledger_flow_control::trace::{self, Parameter};
 use zledger_types::view::RegionView;
 use zledger_types::{
     AdminAction, Block, Command, Control, DirectoryChange, Now, Position, RegionId, Request,
@@ -477,7 +478,8 @@ impl Batcher {
     fn can_propose_delivery_batch(&self) -> bool {
         self.has_time()
             && self.unexecuted.iter().filter(|block| block.has_delivery_batch).count()
-                < MAX_UNEXECUTED_DELIVERY_BATCH_COUNT
+                < trace::get_override(Parameter::UnexecutedBatchCount)
+                    .map_or(MAX_UNEXECUTED_DELIVERY_BATCH_COUNT, |it| it as usize)
     }
 
     fn classify_block(&self, block: &Block) -> PendingContent {

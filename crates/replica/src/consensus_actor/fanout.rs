@@ -11,6 +11,7 @@
 //! `journal/leader-cost.md`.
 
 use zledger_consensus::{Status, Urgency};
+use zledger_flow_control::trace::{self, Parameter};
 
 /// The longest time that a message is held.
 const MAX_DELAY_US: u64 = 10_000;
@@ -121,7 +122,9 @@ impl<M: Clone> Fanout<M> {
         let delay_us = match urgency {
             _ if now_us < peer.has_clients_until_us => 0,
             Urgency::Commit if self.is_leader => MAX_DELAY_US,
-            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_non_quorum => MAX_DELAY_US,
+            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_non_quorum => {
+                trace::get_override(Parameter::FanoutDelayUs).unwrap_or(MAX_DELAY_US)
+            }
             Urgency::Read => {
                 peer.delays_read = true;
                 MAX_READ_DELAY_US

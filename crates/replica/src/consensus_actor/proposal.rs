@@ -1,6 +1,7 @@
 //! From a submission to the log: forwarding to the leader, and the leader's proposals.
 
 use zledger_consensus::Status;
+use zledger_flow_control::trace::{self, EventKind};
 use zledger_types::Now;
 
 use super::batcher::Round;
@@ -77,6 +78,7 @@ impl ConsensusActor {
         if due_time_us > now.monotonic_us {
             return Some(due_time_us);
         }
+        let start_us = trace::read_time_us();
         let Round { blocks, deliveries, responses } = batcher.build_round(last_index + 1, now);
         let last_height = last_index + blocks.len() as u64;
         for (height, block) in (last_index + 1..).zip(blocks) {
@@ -91,6 +93,12 @@ impl ConsensusActor {
             let index = self.consensus.propose(payload);
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
         }
+        let weight = deliveries.iter().map(|delivery| delivery.weight as u64).sum();
+        trace::record_event(
+            EventKind::Round,
+            start_us,
+            [last_index + 1, last_height, weight, self.proposed_bytes as u64],
+        );
         responses.into_iter().for_each(|response| self.send_response(response, ports));
         None
     }

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_flow_control::trace::{self, Parameter};
 use zledger_types::{Command, MAX_CHANNEL_BATCH_SIZE, PackedHolds, ProtocolVersion, RegionId};
 
 use super::GatewayInput;
@@ -125,7 +126,12 @@ impl Proposal {
                     && holds.transfers.len() >= min_weight
                     && PackedHolds::can_pack(&holds) =>
             {
-                Command::DeliverPackedHolds(source, PackedHolds::new(holds).into())
+                let packed = PackedHolds::new(holds);
+                let has_shared_leaf = trace::get_override(Parameter::SharedLeaf).is_some();
+                Command::DeliverPackedHolds(
+                    source,
+                    if has_shared_leaf { packed.with_shared_leaf() } else { packed }.into(),
+                )
             }
             Self::Command(command) => command,
         };
