@@ -336,6 +336,8 @@ def format_report(analysis: Analysis, run_number: int, slices: list, cpu_percent
             if index == 0:
                 means = (analysis.format_means(it, p50_us, cause_names) for it in (slowest, ordered))
                 lines.append(" c " + " | ".join(means))
+            else:
+                lines.append(" c " + analysis.format_means(slowest, p50_us, cause_names))
     return lines
 
 
