@@ -1,50 +1,77 @@
-//! Replay pacing. A log cannot reorder, so deliveries are throttled before they are proposed.
+//! Drain pacing. A log cannot reorder, so deliveries are throttled before they are proposed.
 //!
-//! The pacer learns the normal p99 latency of local requests. A replay starts at the floor, and
-//! gets faster only while under 0.5% of its local requests have been well above that latency. The
-//! floor is over twice the rate at which new deliveries become due, so a backlog always shrinks.
-//! The same rate limits the holds that the gateway sends, and the catch-up of lagging followers.
-//! See `journal/bug-067-drain-latency.md`.
+//! A round takes a quota of deliveries behind its local block. The quota starts high. Each slow
+//! local request lowers it by a factor, and every request raises it by a far smaller one, so it
+//! settles where [`SLOW_SHARE`] more requests are slow than without a drain. A request is slow
+//! between 1.4 and 1.8 times the normal p99: the lower the rate, the higher the threshold. Regions
+//! that share a host therefore settle at similar rates.
+//!
+//! The floor is over twice the rate at which new deliveries become due, so a backlog always
+//! shrinks. The same rate limits the holds that the gateway sends, and the catch-up of lagging
+//! followers. See `journal/replay-pacing.md`.
 
-use std::collections::VecDeque;
+mod normal_latency;
+
+use std::f64::consts::LN_2;
 
 use zledger_flow_control::TokenBucket;
 use zledger_geo::DrainDemand;
 
-const PERIOD_US: u64 = 50_000;
-/// A local request is slow above this percentage of the normal p99.
-const SLOW_PERCENT: u64 = 150;
-/// The share of requests that may be slow: half of what a p99 allows.
-const SLOW_SHARE: f64 = 0.005;
-/// The most slow requests that earlier fast ones can offset.
-const MAX_SLOW_BUDGET: f64 = 10.0;
+use self::normal_latency::NormalLatency;
+
 /// The floor without arrivals. Rates are in holds and outcomes per second.
 const MIN_RATE: f64 = 50_000.0;
-/// The increase per period.
-const RATE_INCREASE: f64 = 2_500.0;
-/// What a period that decreases the rate leaves of it.
-const DECREASE_FACTOR: f64 = 0.8;
-/// The token bucket holds this much time at the current rate, which bounds a round's deliveries.
-const BURST_SECONDS: f64 = 0.01;
-/// Lagging followers gain this many bytes of log for each hold or outcome of the rate, which is
-/// 16 MB/s at [`MIN_RATE`].
-const CATCH_UP_BYTES_PER_DELIVERY: u64 = 320;
-/// The time constant of the average arrival rate.
+const INITIAL_RATE: f64 = 2_000_000.0;
+const MAX_RATE: f64 = 5_000_000.0;
+/// A round's quota is this much time at the rate, so longer rounds deliver less per second.
+const QUOTA_SECONDS: f64 = 0.0025;
+/// Bounds the quota at any floor, which keeps a block below 2^17 events.
+const MAX_QUOTA: u64 = 1 << 16;
+/// The threshold of a slow request, as a multiple of the normal p99, at [`LOW_RATE`] and below.
+const MAX_SLOW_RATIO: f64 = 1.8;
+const LOW_RATE: f64 = 300_000.0;
+/// The same at [`MAX_RATE`].
+const MIN_SLOW_RATIO: f64 = 1.4;
+/// The share of requests that a drain may make slow. A p99 allows 1%.
+const SLOW_SHARE: f64 = 0.007;
+/// The decrease of the rate's logarithm per second while every request is slow.
+const GAIN_PER_SECOND: f64 = 60.0;
+/// The largest decrease of that logarithm by requests that overlap in time, as those of one stall do.
+const MAX_DECREASE: f64 = LN_2;
+/// The averages are updated this often.
+const PERIOD_US: u64 = 50_000;
+/// A drain has ended, or the rate no longer limits it, after this time without a sign of it.
+const ACTIVITY_TIMEOUT_US: u64 = 2 * PERIOD_US;
+/// After this time without a local request, the rate doubles in each period.
+const IDLE_TIMEOUT_US: u64 = 1_000_000;
+/// Lagging followers gain this many bytes of log for each hold or outcome of the rate.
+const CATCH_UP_BYTES_PER_DELIVERY: u64 = 32;
+const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 16_000_000;
+/// The time constants of the average rates of arrivals and of local requests.
 const ARRIVAL_SECONDS: f64 = 5.0;
+const REQUEST_SECONDS: f64 = 1.0;
 
 #[derive(Debug)]
 pub(super) struct Pacer {
+    now_us: u64,
     rate: f64,
     /// It has a debt after a delivery that was larger than the balance.
     tokens: TokenBucket,
     /// Whether deliveries were waiting at the last refill.
     had_backlog: bool,
-    /// The requests that may still be slow. After an excess it is negative, until enough fast
-    /// requests have restored [`SLOW_SHARE`].
-    slow_budget: f64,
+    draining_until_us: u64,
+    /// Until then, the rate counts as what limits the drain. Any other has not been tested.
+    limiting_until_us: u64,
+    idle_from_us: u64,
+    /// Requests that began before this time cannot lower the rate below `decrease_min_rate`.
+    decrease_start_us: u64,
+    decrease_min_rate: f64,
     arrival_count: Option<u64>,
     arrival_rate: f64,
+    request_rate: f64,
     normal: NormalLatency,
+    /// Those since the last [`Self::advance_time`].
+    new_latencies_us: Vec<u64>,
     period: Period,
 }
 
@@ -53,9 +80,7 @@ struct Period {
     start_us: u64,
     latencies_us: Vec<u64>,
     arrival_count: u64,
-    has_backlog: bool,
     has_bulk_work: bool,
-    is_send_limited: bool,
     delivered_weight: usize,
 }
 
@@ -63,20 +88,28 @@ impl Pacer {
     /// `normal_p99_us` is what the previous leader had learned.
     pub fn new(now_us: u64, normal_p99_us: Option<u64>) -> Self {
         Self {
-            rate: MIN_RATE,
+            now_us,
+            // A drain that an election interrupted has fewer replicas, and a queue of requests.
+            rate: if normal_p99_us.is_some() { LOW_RATE } else { MIN_RATE },
             tokens: TokenBucket::new(now_us, 0),
             had_backlog: false,
-            slow_budget: 0.0,
+            draining_until_us: 0,
+            limiting_until_us: 0,
+            idle_from_us: now_us + IDLE_TIMEOUT_US,
+            decrease_start_us: 0,
+            decrease_min_rate: 0.0,
             arrival_count: None,
             arrival_rate: 0.0,
-            normal: NormalLatency { p99_us: normal_p99_us, ..NormalLatency::default() },
+            request_rate: 0.0,
+            normal: NormalLatency::new(normal_p99_us),
+            new_latencies_us: Vec::new(),
             period: Period { start_us: now_us, ..Period::default() },
         }
     }
 
     /// Records the latency of a small local request, as far as this replica can observe it.
     pub fn record_latency(&mut self, latency_us: u64) {
-        self.period.latencies_us.push(latency_us);
+        self.new_latencies_us.push(latency_us);
     }
 
     /// Records that large submissions make the present latencies higher than normal.
@@ -91,31 +124,43 @@ impl Pacer {
     ) {
         let new_count = count.saturating_sub(self.arrival_count.replace(count).unwrap_or(count));
         self.period.arrival_count = self.period.arrival_count.saturating_add(new_count);
-        self.period.is_send_limited |= is_send_limited;
+        if is_send_limited {
+            self.record_limited_send();
+        }
     }
 
-    /// Records that lagging followers have used up [`Self::get_catch_up_bytes_per_second`].
-    pub fn record_limited_catch_up(&mut self) {
-        self.period.is_send_limited = true;
+    /// Records that the gateway has used up the rate, or that lagging followers have used up
+    /// [`Self::get_catch_up_bytes_per_second`].
+    pub fn record_limited_send(&mut self) {
+        self.draining_until_us = self.now_us + ACTIVITY_TIMEOUT_US;
+        self.limiting_until_us = self.draining_until_us;
     }
 
     /// Advances the clock. `has_backlog` says whether deliveries are waiting for the pacer.
     pub fn advance_time(&mut self, now_us: u64, has_backlog: bool) {
+        self.now_us = now_us;
+        let period_seconds = PERIOD_US as f64 / 1e6;
+        // Credit, the network or the prefetch can limit a fast drain, so that nothing waits here.
+        if has_backlog || self.period.delivered_weight as f64 > self.get_floor() * period_seconds {
+            self.draining_until_us = now_us + ACTIVITY_TIMEOUT_US;
+        }
+        while let Some(latency_us) = self.new_latencies_us.pop() {
+            self.adjust_rate(latency_us);
+            self.idle_from_us = now_us + IDLE_TIMEOUT_US;
+            self.period.latencies_us.push(latency_us);
+        }
+        if now_us >= self.period.start_us + PERIOD_US {
+            self.close_period();
+        }
         let refill = |rate: f64, seconds: f64| {
             let mut tokens = self.tokens;
-            tokens.refill(now_us, rate as u64, (rate * seconds) as u64);
+            tokens.refill(now_us, rate as u64, ((rate * seconds) as u64).min(MAX_QUOTA));
             tokens
         };
         // The floor holds even if there is only one round per period. Idle time is not saved up.
-        let floor_seconds = if self.had_backlog { PERIOD_US as f64 / 1e6 } else { 0.0 };
-        self.tokens = refill(self.rate, BURST_SECONDS).max(refill(self.get_floor(), floor_seconds));
+        let floor_seconds = if self.had_backlog { period_seconds } else { 0.0 };
+        self.tokens = refill(self.rate, QUOTA_SECONDS).max(refill(self.get_floor(), floor_seconds));
         self.had_backlog = has_backlog;
-        self.period.has_backlog |= has_backlog;
-        if now_us >= self.period.start_us + PERIOD_US {
-            let next = Period { start_us: now_us, ..Period::default() };
-            let period = std::mem::replace(&mut self.period, next);
-            self.close_period(period, now_us);
-        }
     }
 
     /// Returns the holds and outcomes per second that may be proposed.
@@ -125,13 +170,13 @@ impl Pacer {
 
     /// Returns how fast all lagging followers together may gain on the log.
     pub fn get_catch_up_bytes_per_second(&self) -> u64 {
-        self.get_rate().saturating_mul(CATCH_UP_BYTES_PER_DELIVERY)
+        (self.get_rate().saturating_mul(CATCH_UP_BYTES_PER_DELIVERY))
+            .max(MIN_CATCH_UP_BYTES_PER_SECOND)
     }
 
     /// Returns the normal p99 once after each measurement, for the next leader.
     pub fn take_new_normal_p99_us(&mut self) -> Option<u64> {
-        let is_new = std::mem::take(&mut self.normal.is_new);
-        self.normal.p99_us.filter(|_| is_new)
+        self.normal.take_new_p99_us()
     }
 
     /// Returns the time from which a delivery may be proposed.
@@ -141,96 +186,76 @@ impl Pacer {
 
     /// Pays for a delivery of `weight`, or returns false if it must wait.
     pub fn try_spend(&mut self, weight: usize) -> bool {
-        let is_allowed = !self.tokens.has_debt();
-        if is_allowed {
-            self.tokens.charge(weight as u64);
-            self.period.delivered_weight += weight;
+        if self.tokens.has_debt() {
+            self.limiting_until_us = self.now_us + ACTIVITY_TIMEOUT_US;
+            return false;
         }
-        is_allowed
+        self.tokens.charge(weight as u64);
+        self.period.delivered_weight += weight;
+        true
     }
 
     fn get_floor(&self) -> f64 {
         2.0 * self.arrival_rate + MIN_RATE
     }
 
-    fn close_period(&mut self, period: Period, now_us: u64) {
-        let seconds = (now_us - period.start_us) as f64 / 1e6;
-        // Credit, the network or the prefetch can limit a fast drain, so that nothing waits here.
-        let is_fast = period.delivered_weight as f64 > self.get_floor() * seconds;
-        let is_draining = period.has_backlog || period.is_send_limited || is_fast;
-        self.arrival_rate = (self.arrival_rate * ARRIVAL_SECONDS + period.arrival_count as f64)
-            / (ARRIVAL_SECONDS + seconds);
-        let (has_slow_request, has_budget) = match self.normal.p99_us {
-            Some(p99_us) => {
-                (self.update_budget(&period, is_draining, p99_us), self.slow_budget >= 0.0)
-            }
-            // Without a normal latency, only a period without requests is known to be harmless.
-            None => (!period.latencies_us.is_empty(), period.latencies_us.is_empty()),
+    fn is_draining(&self) -> bool {
+        self.now_us < self.draining_until_us
+    }
+
+    fn set_rate(&mut self, rate: f64) {
+        let max_rate = match (self.is_draining(), self.now_us < self.limiting_until_us) {
+            (true, true) => MAX_RATE,
+            (true, false) => self.rate.max(INITIAL_RATE),
+            (false, _) => INITIAL_RATE,
         };
-        // A rate that was not used has not been tested.
-        let is_used = (period.is_send_limited && !period.has_backlog)
-            || period.delivered_weight as f64 >= self.rate * seconds / 2.0;
-        if !is_draining {
-            self.rate -= RATE_INCREASE;
-        } else if has_slow_request && !has_budget {
-            self.rate *= DECREASE_FACTOR;
-        } else if has_budget && is_used {
-            self.rate += RATE_INCREASE;
-        }
-        self.rate = self.rate.max(self.get_floor());
-        // Even at the floor, a replay's latency is not the normal one.
-        if !is_draining && !period.has_bulk_work {
-            self.normal.extend(period.latencies_us);
-        }
+        self.rate = rate.min(max_rate).max(self.get_floor());
     }
 
-    /// Charges the period's slow requests to the budget, and returns whether there was one.
-    fn update_budget(&mut self, period: &Period, is_draining: bool, normal_p99_us: u64) -> bool {
-        let limit_us = normal_p99_us * SLOW_PERCENT / 100;
-        let is_slow = |&&latency_us: &&u64| is_draining && latency_us > limit_us;
-        let slow_count = period.latencies_us.iter().filter(is_slow).count();
-        let change = period.latencies_us.len() as f64 * SLOW_SHARE - slow_count as f64;
-        self.slow_budget = (self.slow_budget + change).min(MAX_SLOW_BUDGET);
-        slow_count > 0
-    }
-}
-
-/// The lower quartile of the p99 latencies of recent windows, some of which background work slowed.
-#[derive(Debug, Default)]
-struct NormalLatency {
-    /// Until there are enough windows, that of the previous leader.
-    p99_us: Option<u64>,
-    /// Whether `p99_us` was measured since it was last shared.
-    is_new: bool,
-    window: Vec<u64>,
-    window_p99s_us: VecDeque<u64>,
-}
-
-impl NormalLatency {
-    const WINDOW_SIZE: usize = 2_000;
-    /// Fewer windows may all show the delays of the leader's election.
-    const MIN_WINDOW_COUNT: usize = 8;
-    const WINDOW_COUNT: usize = 255;
-
-    fn extend(&mut self, latencies_us: Vec<u64>) {
-        self.window.extend(latencies_us);
-        if self.window.len() >= Self::WINDOW_SIZE {
-            self.window_p99s_us.push_back(select_percentile(&mut self.window, 99));
-            self.window.clear();
-            if self.window_p99s_us.len() > Self::WINDOW_COUNT {
-                self.window_p99s_us.pop_front();
+    /// The control loop: one step for a local request that has just ended.
+    fn adjust_rate(&mut self, latency_us: u64) {
+        // Without a normal latency, no rate is known to be harmless.
+        let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
+        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let threshold_us = normal_p99_us as f64 * compute_slow_ratio(self.rate);
+        if self.is_draining() && latency_us as f64 > threshold_us {
+            if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
+                self.decrease_start_us = self.now_us;
+                self.decrease_min_rate = self.rate / MAX_DECREASE.exp();
             }
-            if self.window_p99s_us.len() >= Self::MIN_WINDOW_COUNT {
-                let p99_us = select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 25);
-                (self.p99_us, self.is_new) = (Some(p99_us), true);
-            }
+            self.set_rate((self.rate / step.exp()).max(self.decrease_min_rate.min(self.rate)));
+        } else {
+            self.set_rate(self.rate * (step * (SLOW_SHARE + self.normal.get_slow_share())).exp());
+        }
+    }
+
+    fn close_period(&mut self) {
+        let next = Period { start_us: self.now_us, ..Period::default() };
+        let period = std::mem::replace(&mut self.period, next);
+        let seconds = (self.now_us - period.start_us) as f64 / 1e6;
+        let update_average = |rate: &mut f64, count: u64, time_constant: f64| {
+            *rate = (*rate * time_constant + count as f64) / (time_constant + seconds);
+        };
+        update_average(&mut self.arrival_rate, period.arrival_count, ARRIVAL_SECONDS);
+        update_average(&mut self.request_rate, period.latencies_us.len() as u64, REQUEST_SECONDS);
+        // No request ends during a stall either, but then nothing is delivered.
+        let is_stalled = self.had_backlog && period.delivered_weight == 0;
+        let is_idle = self.now_us >= self.idle_from_us && !is_stalled;
+        self.set_rate(if is_idle { 2.0 * self.rate } else { self.rate });
+        // Even at the floor, a drain's latency is not the normal one.
+        if self.draining_until_us <= period.start_us && !period.has_bulk_work {
+            self.normal.record_latencies(period.latencies_us, MAX_SLOW_RATIO);
         }
     }
 }
 
-fn select_percentile(values: &mut [u64], percent: usize) -> u64 {
-    *values.select_nth_unstable(values.len() * percent / 100).1
+/// Returns the multiple of the normal p99 above which a request is slow at `rate`.
+fn compute_slow_ratio(rate: f64) -> f64 {
+    let fraction = ((rate / LOW_RATE).ln() / (MAX_RATE / LOW_RATE).ln()).clamp(0.0, 1.0);
+    MAX_SLOW_RATIO - fraction * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
 }
 
+#[cfg(test)]
+mod plant_tests;
 #[cfg(test)]
 mod tests;

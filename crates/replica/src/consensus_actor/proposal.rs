@@ -52,7 +52,7 @@ impl ConsensusActor {
             .drain(..)
             .for_each(|write_latency_us| batcher.pacer.record_latency(write_latency_us));
         if self.consensus.is_catch_up_limited() {
-            batcher.pacer.record_limited_catch_up();
+            batcher.pacer.record_limited_send();
         }
         let executed_height = self.context.history.get_height();
         batcher.advance_time(now, executed_height);

@@ -1,3 +1,4 @@
+use super::normal_latency::select_percentile;
 use super::*;
 
 const REQUEST_INTERVAL_US: u64 = 200;
@@ -91,9 +92,9 @@ impl Leader {
     }
 }
 
-/// Returns the delay above which requests begin to be slow.
-fn compute_target_delay_us(normal_p99_us: u64) -> u64 {
-    normal_p99_us * SLOW_PERCENT / 100 - 2000
+/// Returns a delay in proportion to `rate`, with which requests begin to be slow at `capacity`.
+fn compute_delay_us(rate: u64, capacity: u64) -> u64 {
+    ((1990.0 * compute_slow_ratio(capacity as f64)) as u64 - 2000) * rate / capacity
 }
 
 fn assert_near(actual: u64, expected: u64) {
@@ -102,10 +103,9 @@ fn assert_near(actual: u64, expected: u64) {
 
 #[test]
 fn rate_converges_on_slow_and_fast_hosts() {
-    let target_delay_us = compute_target_delay_us(1990);
     for capacity in [100_000, 1_500_000] {
         let mut leader = Leader::create_with_normal_latency();
-        assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / capacity), capacity);
+        assert_near(leader.measure_drain(|rate, _| compute_delay_us(rate, capacity)), capacity);
     }
 }
 
@@ -123,8 +123,7 @@ fn latencies_under_bulk_work_are_not_learned_as_normal() {
     leader.run_for(60, false, |_, _| 50_000);
     leader.has_bulk_work = false;
     leader.run_for(5, false, |_, _| 0);
-    let target_delay_us = compute_target_delay_us(1990);
-    assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
+    assert_near(leader.measure_drain(|rate, _| compute_delay_us(rate, 500_000)), 500_000);
 }
 
 #[test]
@@ -146,15 +145,15 @@ fn rate_does_not_grow_while_something_else_limits_the_replay() {
     // Without a normal latency, the rate would stay at the floor in any case.
     let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
     leader.measure_drain(|_, _| 0);
-    assert_eq!(leader.pacer.get_rate(), 50_000);
+    assert_eq!(leader.pacer.get_rate(), INITIAL_RATE as u64);
 }
 
 #[test]
-fn rate_returns_to_the_floor_after_a_replay() {
+fn rate_returns_to_its_initial_value_after_a_replay() {
     let mut leader = Leader::create_with_normal_latency();
-    assert!(leader.measure_drain(|_, _| 0) > 1_000_000);
+    assert!(leader.measure_drain(|_, _| 0) > 2 * INITIAL_RATE as u64);
     leader.run_for(70, false, |_, _| 0);
-    assert_eq!(leader.pacer.get_rate(), 50_000);
+    assert_eq!(leader.pacer.get_rate(), INITIAL_RATE as u64);
 }
 
 #[test]
@@ -194,18 +193,17 @@ fn latencies_of_a_long_replay_are_not_learned_as_normal() {
 }
 
 #[test]
-fn first_slice_after_an_idle_time_is_small() {
+fn first_slice_after_an_idle_time_is_one_quota() {
     let mut leader = Leader::create_with_normal_latency();
     leader.pacer.advance_time(leader.now_us + PERIOD_US - 1, true);
     let weight = std::iter::from_fn(|| leader.pacer.try_spend(1).then_some(())).count();
-    assert!(weight <= 512, "{weight}");
+    assert_eq!(weight, (INITIAL_RATE * QUOTA_SECONDS) as usize + 1);
 }
 
 #[test]
 fn rate_of_a_region_that_only_sends_follows_its_latency() {
     let mut leader = Leader { is_send_limited: true, ..Leader::create_with_normal_latency() };
-    let target_delay_us = compute_target_delay_us(1990);
-    leader.run_for(60, false, |rate, _| target_delay_us * rate / 900_000);
+    leader.run_for(60, false, |rate, _| compute_delay_us(rate, 900_000));
     assert_near(leader.pacer.get_rate(), 900_000);
     assert!(select_percentile(&mut leader.latencies_us, 99) < 2 * 1990);
 }
@@ -213,12 +211,11 @@ fn rate_of_a_region_that_only_sends_follows_its_latency() {
 #[test]
 fn latencies_of_a_fast_drain_without_a_queue_are_not_learned_as_normal() {
     let mut leader = Leader::create_with_normal_latency();
-    let normal_p99_us = leader.pacer.normal.p99_us;
+    let normal_p99_us = leader.pacer.normal.get_p99_us();
     leader.run_for(5, true, |_, _| 0);
     leader.has_unqueued_channel_batches = true;
-    let target_delay_us = compute_target_delay_us(1990);
-    assert_near(leader.run_for(300, false, |rate, _| target_delay_us * rate / 250_000), 250_000);
-    assert_eq!(leader.pacer.normal.p99_us, normal_p99_us);
+    assert_near(leader.run_for(300, false, |rate, _| compute_delay_us(rate, 250_000)), 250_000);
+    assert_eq!(leader.pacer.normal.get_p99_us(), normal_p99_us);
 }
 
 #[test]
@@ -227,6 +224,5 @@ fn leader_elected_during_a_drain_keeps_the_limit_of_the_previous_leader() {
     let normal_p99_us = previous.pacer.take_new_normal_p99_us();
     assert_eq!(previous.pacer.take_new_normal_p99_us(), None);
     let mut leader = Leader { pacer: Pacer::new(0, normal_p99_us), ..Leader::new() };
-    let target_delay_us = compute_target_delay_us(1990);
-    assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
+    assert_near(leader.measure_drain(|rate, _| compute_delay_us(rate, 500_000)), 500_000);
 }
