@@ -4,7 +4,7 @@
 //! against a head that it has sent. The receiver buffers ranges as raw bytes, and verifies and
 //! decodes them only as fast as its region applies them. Its status reports a cursor and a window
 //! that follows that rate, so the backlog stays on the sender's disk. The sender spreads each
-//! window over a round trip.
+//! window over half a second or a round trip.
 //!
 //! The sender has no retransmission timer, which could flood a slow link with copies. It repeats
 //! only what the receiver asks for by changing the epoch.
@@ -22,7 +22,7 @@ struct Profile {
     priority_class: PriorityClass,
     /// A range closes once its channel batches reach this size.
     range_bytes: usize,
-    /// The size of the receiver's buffer, and so the largest window.
+    /// The size of the receiver's buffer, and so the largest window. The first is half of it.
     window_bytes: u64,
 }
 

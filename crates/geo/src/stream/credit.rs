@@ -1,26 +1,28 @@
 //! Sizes a receiver's window by the rate at which it consumes the stream.
 //!
-//! A window that the link's rate could fill would arrive as one burst after an outage, and delay
-//! the leader's local requests. This one starts small, and grows by each consumed byte. Data
-//! therefore arrives at no more than twice the rate at which the region applies it.
+//! The first window is half of the receiver's buffer, so a drain starts at its full rate. It grows
+//! by each consumed byte, and the sender's rate with it.
 
 use zledger_types::Now;
 
-/// The window of an idle stream.
-pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;
-/// The window holds this much time at the rate of consumption.
+/// The window also holds this much time at the rate of consumption.
 const WINDOW_SECONDS: f64 = 4.0;
 /// The window changes in these steps, so that its decay causes few statuses.
 const STEP_BYTES: u64 = 64 << 10;
 
 /// An exponentially decaying sum of the consumed bytes.
-#[derive(Default)]
 pub(super) struct Credit {
+    /// The window of an idle stream, and the most that consumption adds to it.
+    min_window_bytes: u64,
     recent_bytes: f64,
     updated_at_us: u64,
 }
 
 impl Credit {
+    pub fn new(max_window_bytes: u64) -> Self {
+        Self { min_window_bytes: max_window_bytes / 2, recent_bytes: 0.0, updated_at_us: 0 }
+    }
+
     /// `is_starved` says that the receiver waits for channel batches that exist. The window then
     /// does not decay, so it grows until it covers any delay of a narrow or lossy link and of the
     /// statuses.
@@ -32,14 +34,14 @@ impl Credit {
         self.updated_at_us = now.monotonic_us;
     }
 
-    pub fn record_consumption(&mut self, byte_count: u64, max_window_bytes: u64) {
-        let max_bytes = max_window_bytes - MIN_WINDOW_BYTES;
-        self.recent_bytes = (self.recent_bytes + byte_count as f64).min(max_bytes as f64);
+    pub fn record_consumption(&mut self, byte_count: u64) {
+        self.recent_bytes =
+            (self.recent_bytes + byte_count as f64).min(self.min_window_bytes as f64);
     }
 
     /// Returns the limit on the bytes that are buffered or in transit.
     pub fn get_window_bytes(&self) -> u64 {
-        MIN_WINDOW_BYTES + self.recent_bytes as u64 / STEP_BYTES * STEP_BYTES
+        self.min_window_bytes + self.recent_bytes as u64 / STEP_BYTES * STEP_BYTES
     }
 }
 
@@ -51,9 +53,9 @@ mod tests {
 
     /// Returns the window after a minute in which 1 MiB per second was consumed.
     fn measure_window_bytes(is_starved: bool) -> u64 {
-        let mut credit = Credit::default();
+        let mut credit = Credit::new(MAX_WINDOW_BYTES);
         for monotonic_us in (0..60_000_000).step_by(62_500) {
-            credit.record_consumption(64 << 10, MAX_WINDOW_BYTES);
+            credit.record_consumption(64 << 10);
             credit.advance(Now { monotonic_us, unix_ms: 0 }, is_starved);
         }
         credit.get_window_bytes()
@@ -61,7 +63,7 @@ mod tests {
 
     #[test]
     fn window_follows_the_rate_of_consumption() {
-        let expected = MIN_WINDOW_BYTES + ((WINDOW_SECONDS as u64) << 20);
+        let expected = MAX_WINDOW_BYTES / 2 + ((WINDOW_SECONDS as u64) << 20);
         assert!(measure_window_bytes(false).abs_diff(expected) <= STEP_BYTES);
     }
 

@@ -21,7 +21,7 @@ use crate::output::Outputs;
 use crate::{GatewayOutput, GatewayStore};
 
 /// Bounds the transfers that are proposed and not yet applied.
-const MAX_PROPOSED_TRANSFERS: u64 = 128 * MAX_CHANNEL_BATCH_SIZE as u64;
+const MAX_PROPOSED_TRANSFERS: u64 = 256 * MAX_CHANNEL_BATCH_SIZE as u64;
 /// Bounds the same in channel batches, which hold few transfers if they were closed in real time.
 const MAX_PROPOSED_CHANNEL_BATCHES: u64 = 4096;
 /// The largest range that is accepted. The last channel batch of a range may exceed the profile's
@@ -86,7 +86,7 @@ impl StreamReceiver {
             heads: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            credit: Credit::default(),
+            credit: Credit::new(get_profile(stream).window_bytes),
             received_count: channel_batch_count,
             verified: None,
             proposed_count: channel_batch_count,
@@ -103,7 +103,7 @@ impl StreamReceiver {
     /// Forgets the ranges from the first whose head was lost with the previous session. That one
     /// can never be verified, and a restart after the first status would repeat a whole window.
     pub fn open_session(&mut self) {
-        self.credit = Credit::default();
+        self.credit = Credit::new(get_profile(self.stream).window_bytes);
         let is_orphan = |(range, head): &(ChannelBatchRange, Option<_>)| {
             head.is_none() && !self.heads.contains_key(&range.tree_size)
         };
@@ -248,8 +248,7 @@ impl StreamReceiver {
         let head = head?.clone();
         let (range, _) = self.queue.pop_front()?;
         self.queued_bytes -= range.get_window_cost();
-        self.credit
-            .record_consumption(range.get_window_cost(), get_profile(self.stream).window_bytes);
+        self.credit.record_consumption(range.get_window_cost());
         let channel_batches = range.split_channel_batches().filter(|channel_batches| {
             let leaves = hash_channel_batches(channel_batches);
             verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head)).is_ok()

@@ -6,7 +6,6 @@ use std::io;
 use zledger_types::encoding::Format;
 use zledger_types::{HoldBatch, MAX_CHANNEL_BATCH_SIZE, MaskTable, Now, RegionId, Stream};
 
-use super::credit::MIN_WINDOW_BYTES;
 use super::get_profile;
 use crate::GatewayStore;
 use crate::message::{ChannelBatchRange, Message, StreamCursor};
@@ -16,6 +15,11 @@ use crate::output::Outputs;
 const MAX_RANGES_PER_POLL: usize = 16;
 /// The sender may run this far ahead of its pace. It is the longest interval between polls.
 const MAX_BURST_US: u64 = 10_000;
+/// A window is spread over at least this time, so that it does not arrive as one burst: holds leave
+/// at 50 MB/s at first, and at 100 MB/s once the receiver has kept up.
+const MIN_SPREAD_MS: u64 = 500;
+/// A smaller window is sent at the rate of this one.
+const MIN_SPREAD_BYTES: u64 = 2 << 20;
 /// An idle sender with unacknowledged ranges announces its position this often.
 const POSITION_INTERVAL_MS: u64 = 500;
 /// The size of a hold without a reference, by which the sender estimates the holds in a range.
@@ -33,7 +37,7 @@ pub(crate) struct StreamSender {
     inflight: VecDeque<(u64, u64)>,
     inflight_bytes: u64,
     last_send_ms: u64,
-    /// The time at which the ranges so far would have been sent at one window per round trip.
+    /// The time at which the ranges so far would have been sent by spreading each window.
     paced_until_us: u64,
     /// The same at the rate that the last poll allowed.
     limited_until_us: u64,
@@ -111,8 +115,8 @@ impl StreamSender {
             self.next_index = range.get_end_index();
             self.inflight.push_back((self.next_index, range.get_window_cost()));
             self.inflight_bytes += range.get_window_cost();
-            let duration_us =
-                rtt_ms * 1000 * range.get_window_cost() / window_bytes.max(MIN_WINDOW_BYTES);
+            let duration_us = rtt_ms.max(MIN_SPREAD_MS) * 1000 * range.get_window_cost()
+                / window_bytes.max(MIN_SPREAD_BYTES);
             self.paced_until_us = self.paced_until_us.max(now.monotonic_us) + duration_us;
             // A channel batch counts as at most its holds, or large ones could arrive faster than
             // the pacer's floor lets them leave.

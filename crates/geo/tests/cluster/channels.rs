@@ -127,7 +127,8 @@ fn drain_resumes_at_the_cursor_after_both_leaders_change() {
     let get_decided_count = |cluster: &Cluster| cluster.regions[1].view.peers[0].decided_count;
     cluster.run_until(1000, |cluster| get_decided_count(cluster) > HOLD_COUNT * 3 / 4);
     cluster.regions[1].pending.commands.clear();
-    assert!(get_decided_count(&cluster) < HOLD_COUNT);
+    let undecided_count = HOLD_COUNT - get_decided_count(&cluster);
+    assert!(undecided_count > 0);
     let first_pass_bytes = cluster.network.sent_byte_count - initial_bytes;
     for region in [0, 1] {
         cluster.change_leader(region);
@@ -135,7 +136,9 @@ fn drain_resumes_at_the_cursor_after_both_leaders_change() {
     }
     cluster.drain_and_check(10_000);
     let resent_bytes = cluster.network.sent_byte_count - initial_bytes - first_pass_bytes;
-    assert!(resent_bytes < first_pass_bytes / 4, "{resent_bytes} of {first_pass_bytes}");
+    // Heads and statuses add to the undecided holds.
+    let max_bytes = first_pass_bytes * undecided_count / HOLD_COUNT + 100_000;
+    assert!(resent_bytes < max_bytes, "{resent_bytes} bytes, expected under {max_bytes}");
 }
 
 /// Creates 400,000 holds of about 150 bytes from region 0 to region 1.
@@ -159,10 +162,10 @@ fn paused_receiver_bounds_its_proposals_and_the_sender() {
     cluster.run_for(3000);
     let proposed_count: usize =
         cluster.regions[1].pending.commands.iter().map(Command::get_weight).sum();
-    assert!((32_768..33_024).contains(&proposed_count), "{proposed_count}");
+    assert!((65_536..65_792).contains(&proposed_count), "{proposed_count}");
     let sent_mebibytes = cluster.network.sent_byte_count >> 20;
-    // The proposed holds have 5 MiB, and earn at most as much credit.
-    assert!((7..14).contains(&sent_mebibytes), "{sent_mebibytes}");
+    // Of 57 MiB. The window has 24, and the proposed holds have 11 and earn at most as much credit.
+    assert!((35..47).contains(&sent_mebibytes), "{sent_mebibytes}");
     cluster.regions[1].is_drain_paused = false;
     cluster.drain_and_check(2000);
 }
@@ -186,7 +189,7 @@ fn drain_rate_limits_the_holds_that_all_links_send_together() {
 }
 
 #[test]
-fn backlog_starts_without_a_burst_and_accelerates_to_the_receivers_rate() {
+fn backlog_starts_at_a_bounded_rate_and_accelerates_to_the_receivers_rate() {
     let mut cluster = Cluster::new(2, 200, 1);
     cluster.run_for(1000);
     cluster.network.cut_links(|_, _| true);
@@ -201,9 +204,9 @@ fn backlog_starts_without_a_burst_and_accelerates_to_the_receivers_rate() {
     };
     let samples = (0..500).map(sample_sent_bytes);
     let samples: Vec<u64> = samples.skip_while(|&bytes| bytes < 100_000).collect();
-    assert!(samples[..10].iter().all(|&bytes| bytes < 600_000), "{samples:?}");
-    // The initial window would carry 30 MB in these 3 s.
-    assert!(samples[..150].iter().sum::<u64>() > 55_000_000, "{samples:?}");
+    assert!(samples[1..10].iter().all(|bytes| (800_000..1_100_000).contains(bytes)), "{samples:?}");
+    // The initial rate would carry 45 MB in these 0.9 s.
+    assert!(samples[..45].iter().sum::<u64>() > 55_000_000, "{samples:?}");
     cluster.drain_and_check(2000);
 }
 
