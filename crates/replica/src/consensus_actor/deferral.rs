@@ -28,10 +28,8 @@ impl Deferral {
             ConsensusInput::Submit { submission, .. } => {
                 self.is_round_blocked && is_small(&submission.requests)
             }
-            ConsensusInput::Propose(..) => self.is_round_blocked,
-            ConsensusInput::Deliver(_, delivery) => {
-                self.is_round_blocked && delivery.prefetch_hash.is_none()
-            }
+            // A delivery is already encoded, and the first acknowledgement precedes the commit.
+            ConsensusInput::Propose(..) | ConsensusInput::Deliver(..) => self.is_round_blocked,
             // Its heartbeats would wait for the next append.
             ConsensusInput::Read { .. } => self.is_round_blocked,
             ConsensusInput::Persisted(_) => self.is_quorum_missing,

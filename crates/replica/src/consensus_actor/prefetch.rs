@@ -30,10 +30,8 @@ const RETENTION_US: u64 = 10_000_000;
 pub enum PrefetchMessage {
     /// Channel batches to cache.
     Batch {
-        /// Identifies the batch at the leader.
-        number: u64,
-        /// The channel batches, as a block encodes them.
-        channel_batches: Vec<Bytes>,
+        /// What to cache.
+        batch: PrefetchBatch,
         /// The followers to relay the batch to.
         recipients: Vec<u8>,
     },
@@ -42,6 +40,32 @@ pub enum PrefetchMessage {
     /// An append whose payloads lack the referenced channel batches, in ascending order. It
     /// starts with the creation time of the sender's cluster.
     Append(Option<u64>, Message, Vec<Reference>),
+}
+
+/// Channel batches with the leader's hashes, which a follower need not compute again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchBatch {
+    /// Identifies the batch at the leader.
+    number: u64,
+    /// The hash of each channel batch, and its bytes as a block encodes them.
+    channel_batches: Vec<(Hash, Bytes)>,
+    /// The CRC-32 of those, so that a relay's faulty memory cannot reach the other logs.
+    checksum: u32,
+}
+
+impl PrefetchBatch {
+    fn new(number: u64, channel_batches: Vec<(Hash, Bytes)>) -> Self {
+        Self { number, checksum: compute_checksum(&channel_batches), channel_batches }
+    }
+}
+
+fn compute_checksum(channel_batches: &[(Hash, Bytes)]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for (hash, bytes) in channel_batches {
+        hasher.update(&hash.0);
+        hasher.update(bytes);
+    }
+    hasher.finalize()
 }
 
 /// A channel batch that was removed from a payload.
@@ -61,15 +85,15 @@ impl ConsensusActor {
         ports: &impl Ports,
     ) {
         match message {
-            PrefetchMessage::Batch { number, channel_batches, recipients } => {
+            PrefetchMessage::Batch { batch, recipients } => {
                 let own_replica = self.context.replica();
                 let recipients: MemberMask = recipients.into_iter().collect();
                 for recipient in recipients.iter().filter(|&recipient| recipient != own_replica) {
-                    let (channel_batches, recipients) = (channel_batches.clone(), Vec::new());
-                    let message = PrefetchMessage::Batch { number, channel_batches, recipients };
+                    let message =
+                        PrefetchMessage::Batch { batch: batch.clone(), recipients: Vec::new() };
                     self.send_message(recipient, ConsensusActorMessage::Prefetch(message), ports);
                 }
-                self.prefetch_cache.insert_batch(number, channel_batches, ports.now().monotonic_us);
+                self.prefetch_cache.insert_batch(batch, ports.now().monotonic_us);
             }
             PrefetchMessage::Acknowledgement(numbers) => {
                 self.distributor.record_acknowledgement(from, &numbers);

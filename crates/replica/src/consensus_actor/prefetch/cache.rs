@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use zledger_consensus::Message;
-use zledger_merkle::hash_leaf;
 use zledger_types::Hash;
 
-use super::{RETENTION_US, Reference};
+use super::{PrefetchBatch, RETENTION_US, Reference, compute_checksum};
 
-/// The oldest channel batches are dropped beyond this. A drain from two regions needs about 4 MiB.
+/// The oldest channel batches are dropped beyond this. A drain from two regions needs about 8 MiB.
 pub(super) const MAX_CACHED_BYTES: usize = 32 << 20;
 /// The share of that limit that a channel batch takes besides its bytes.
 const CHANNEL_BATCH_OVERHEAD_BYTES: usize = 128;
@@ -28,9 +27,14 @@ pub(in crate::consensus_actor) struct PrefetchCache {
 }
 
 impl PrefetchCache {
-    pub fn insert_batch(&mut self, number: u64, channel_batches: Vec<Bytes>, now_us: u64) {
-        for channel_batch in channel_batches {
-            let hash = hash_leaf(&channel_batch);
+    /// A corrupt batch is not acknowledged, so the leader sends its bytes in the append.
+    pub fn insert_batch(&mut self, batch: PrefetchBatch, now_us: u64) {
+        let PrefetchBatch { number, channel_batches, checksum } = batch;
+        if compute_checksum(&channel_batches) != checksum {
+            tracing::warn!(number, "dropped a prefetched batch with a wrong checksum");
+            return;
+        }
+        for (hash, channel_batch) in channel_batches {
             self.take_channel_batch(&hash);
             self.cached_bytes += channel_batch.len();
             self.channel_batches.insert(hash, channel_batch);

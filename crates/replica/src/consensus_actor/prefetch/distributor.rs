@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use zledger_consensus::{MemberMask, Message};
 
-use super::{PrefetchMessage, RETENTION_US, Reference};
+use super::{PrefetchBatch, PrefetchMessage, RETENTION_US, Reference};
 use crate::consensus_actor::{ConsensusActorMessage, Delivery};
 
 /// A batch closes once its channel batches reach this size, and batches are at least an interval
 /// apart. So a consensus message never waits behind much data.
-const BATCH_BYTES: usize = 64 << 10;
-const BATCH_INTERVAL_US: u64 = 500;
+pub(super) const BATCH_BYTES: usize = 64 << 10;
+pub(super) const BATCH_INTERVAL_US: u64 = 500;
+/// The interval before a batch that is not full. Each one wakes every follower.
+pub(super) const PARTIAL_BATCH_INTERVAL_US: u64 = 4_000;
 /// A delivery waits this long for acknowledgements. A follower without one then gets the bytes.
 pub(super) const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = 50_000;
 /// A follower that is sent an entry later than this gets the bytes.
@@ -49,7 +51,7 @@ pub(in crate::consensus_actor) struct Distributor {
     sent: VecDeque<Delivery>,
     batches: BTreeMap<u64, Batch>,
     next_batch_number: u64,
-    next_batch_us: u64,
+    last_batch_us: Option<u64>,
     /// By index.
     entries: BTreeMap<u64, CompactEntry>,
     /// By follower, the last index that it was sent. Anything up to there is a retransmission.
@@ -65,7 +67,7 @@ impl Distributor {
             batches: BTreeMap::new(),
             // A late acknowledgement to an earlier leader then matches no batch.
             next_batch_number: term << 32,
-            next_batch_us: 0,
+            last_batch_us: None,
             entries: BTreeMap::new(),
             sent_indexes: BTreeMap::new(),
         }
@@ -87,7 +89,7 @@ impl Distributor {
     }
 
     pub fn has_due_batch(&self, now_us: u64) -> bool {
-        !self.unsent.is_empty() && self.next_batch_us <= now_us
+        self.get_batch_time_us().is_some_and(|time_us| time_us <= now_us)
     }
 
     /// Returns the next batch, and the follower that relays it.
@@ -105,16 +107,16 @@ impl Distributor {
             .unsent
             .pop_front_if(|delivery| byte_count < BATCH_BYTES || delivery.prefetch_hash.is_none())
         {
-            if delivery.prefetch_hash.is_some() {
+            if let Some(hash) = delivery.prefetch_hash {
                 byte_count += delivery.bytes.len();
-                channel_batches.push(delivery.bytes.clone());
+                channel_batches.push((hash, delivery.bytes.clone()));
                 delivery.batch_number = Some(number);
             }
             self.sent.push_back(delivery);
         }
         let (pending, holders) = (current.iter().copied().collect(), MemberMask::default());
         self.batches.insert(number, Batch { sent_at_us: now_us, pending, holders });
-        (self.next_batch_number, self.next_batch_us) = (number + 1, now_us + BATCH_INTERVAL_US);
+        (self.next_batch_number, self.last_batch_us) = (number + 1, Some(now_us));
 
         let non_quorum: Vec<u8> =
             current.iter().copied().filter(|follower| non_quorum.contains(follower)).collect();
@@ -122,7 +124,10 @@ impl Distributor {
         let relay = relays[(number % relays.len() as u64) as usize];
         Some((
             relay,
-            PrefetchMessage::Batch { number, channel_batches, recipients: current.clone() },
+            PrefetchMessage::Batch {
+                batch: PrefetchBatch::new(number, channel_batches),
+                recipients: current.clone(),
+            },
         ))
     }
 
@@ -151,8 +156,7 @@ impl Distributor {
     }
 
     pub fn get_wake_time_us(&self) -> Option<u64> {
-        let batch_time_us = (!self.unsent.is_empty()).then_some(self.next_batch_us);
-        batch_time_us.into_iter().chain(self.get_ready_time_us()).min()
+        self.get_batch_time_us().into_iter().chain(self.get_ready_time_us()).min()
     }
 
     /// Records that the entry at `index` has `payload`, which ends with `deliveries`.
@@ -211,6 +215,18 @@ impl Distributor {
             Some(time_ms) => ConsensusActorMessage::ClusterConsensus(time_ms, message),
             None => ConsensusActorMessage::Consensus(message),
         }
+    }
+
+    /// Returns the time from which the next batch may be sent.
+    fn get_batch_time_us(&self) -> Option<u64> {
+        self.unsent.front()?;
+        let mut byte_count = 0;
+        let is_full = self.unsent.iter().any(|delivery| {
+            byte_count += delivery.bytes.len();
+            byte_count >= BATCH_BYTES
+        });
+        let interval_us = if is_full { BATCH_INTERVAL_US } else { PARTIAL_BATCH_INTERVAL_US };
+        Some(self.last_batch_us.map_or(0, |time_us| time_us + interval_us))
     }
 
     /// Returns the time from which the first delivery in `sent` may be proposed.

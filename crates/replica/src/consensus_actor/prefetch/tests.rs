@@ -9,7 +9,9 @@ use zledger_types::{
 };
 
 use super::cache::{MAX_ACKNOWLEDGEMENT_DELAY_US, MAX_CACHED_BYTES};
-use super::distributor::ACKNOWLEDGEMENT_TIMEOUT_US;
+use super::distributor::{
+    ACKNOWLEDGEMENT_TIMEOUT_US, BATCH_BYTES, BATCH_INTERVAL_US, PARTIAL_BATCH_INTERVAL_US,
+};
 use super::*;
 use crate::consensus_actor::Delivery;
 use crate::consensus_actor::delivery::encode_block;
@@ -61,20 +63,20 @@ impl Region {
             distributor.push_delivery(Delivery::new(&command, MIN_PREFETCH_COUNT));
         }
         let followers = Followers { current: vec![1, 2, 3], non_quorum: vec![3, 4] };
-        let Some((3, PrefetchMessage::Batch { number, channel_batches, recipients })) =
+        let Some((3, PrefetchMessage::Batch { batch, recipients })) =
             distributor.create_batch(&followers, 0)
         else {
             panic!("expected a batch for the non-quorum follower that is current");
         };
-        assert_eq!((channel_batches.len(), recipients), (2, followers.current));
+        assert_eq!((batch.channel_batches.len(), recipients), (2, followers.current));
         let mut caches: [PrefetchCache; 4] = Default::default();
         for &follower in holders {
             let cache = &mut caches[usize::from(follower)];
-            cache.insert_batch(number, channel_batches.clone(), 0);
+            cache.insert_batch(batch.clone(), 0);
             let numbers = cache.poll_acknowledgement(true, 0).unwrap();
             distributor.record_acknowledgement(follower, &numbers);
         }
-        Self { distributor, caches, batch_number: number }
+        Self { distributor, caches, batch_number: batch.number }
     }
 
     fn take_deliveries(&mut self, now_us: u64) -> Vec<Delivery> {
@@ -168,7 +170,8 @@ fn cache_drops_its_oldest_channel_batches_at_its_size_limit_and_after_the_retent
         let mut region = Region::new(&[1]);
         let append = region.propose_block();
         let (compact, references) = region.compact_message(1, &append);
-        region.caches[1].insert_batch(0, vec![vec![0; added_bytes].into()], now_us);
+        let channel_batches = vec![(Hash([0; 32]), vec![0; added_bytes].into())];
+        region.caches[1].insert_batch(PrefetchBatch::new(0, channel_batches), now_us);
         assert_eq!(region.caches[1].restore_append(compact, &references).is_some(), is_cached);
     }
 }
@@ -176,11 +179,41 @@ fn cache_drops_its_oldest_channel_batches_at_its_size_limit_and_after_the_retent
 #[test]
 fn acknowledgement_waits_for_another_message_until_its_deadline() {
     let mut cache = PrefetchCache::default();
-    cache.insert_batch(4, Vec::new(), 0);
-    cache.insert_batch(5, Vec::new(), 100);
+    cache.insert_batch(PrefetchBatch::new(4, Vec::new()), 0);
+    cache.insert_batch(PrefetchBatch::new(5, Vec::new()), 100);
     assert_eq!(cache.poll_acknowledgement(false, MAX_ACKNOWLEDGEMENT_DELAY_US - 1), None);
     assert_eq!(cache.poll_acknowledgement(false, MAX_ACKNOWLEDGEMENT_DELAY_US), Some(vec![4, 5]));
     assert_eq!(cache.get_wake_time_us(), None);
+}
+
+#[test]
+fn corrupt_batch_is_neither_cached_nor_acknowledged() {
+    let hash = Hash([1; 32]);
+    for (actual, is_valid) in
+        [((hash, "bytes"), true), ((hash, "bites"), false), ((Hash([2; 32]), "bytes"), false)]
+    {
+        let mut batch = PrefetchBatch::new(4, vec![(hash, "bytes".into())]);
+        batch.channel_batches[0] = (actual.0, actual.1.into());
+        let mut cache = PrefetchCache::default();
+        cache.insert_batch(batch, 0);
+        assert_eq!(cache.poll_acknowledgement(true, 0).is_some(), is_valid);
+        let append = Message::create_append(vec![Entry::default()]);
+        let reference = Reference { entry_index: 0, offset: 0, hash: actual.0 };
+        assert_eq!(cache.restore_append(append, &[reference]).is_some(), is_valid);
+    }
+}
+
+#[test]
+fn partial_batch_waits_longer_than_a_full_one() {
+    let mut distributor = Region::new(&[]).distributor;
+    let delivery = Delivery::new(&create_holds(333, 200), MIN_PREFETCH_COUNT);
+    for _ in 0..BATCH_BYTES / delivery.bytes.len() {
+        distributor.push_delivery(delivery.clone());
+    }
+    assert!(!distributor.has_due_batch(PARTIAL_BATCH_INTERVAL_US - 1));
+    assert!(distributor.has_due_batch(PARTIAL_BATCH_INTERVAL_US));
+    distributor.push_delivery(delivery);
+    assert!(distributor.has_due_batch(BATCH_INTERVAL_US));
 }
 
 #[test]
