@@ -9,11 +9,15 @@
 //!
 //! The mode gates nothing but the sending of holds, so no sequence of modes can lose or repeat a
 //! transfer. The monitor is a function of probe replies and outbox counters alone. While a usable
-//! detour exists, an autonomous link is flushed continuously.
+//! detour exists, an autonomous link is flushed continuously. Without one, it is flushed when its
+//! backlog is old or large.
+
+mod send_window;
 
 use zledger_types::view::PeerView;
 use zledger_types::{LinkMode, LinkSettings, LinkState, Now};
 
+use self::send_window::SendWindow;
 use crate::detour::DetourCondition;
 use crate::rtt_window::RttWindow;
 
@@ -23,6 +27,8 @@ const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
 const QUIET_MS: u64 = 1000;
 /// No detour is started for a hold-down that ends within this time.
 const MAX_RECOVERY_MS: u64 = 5000;
+/// This many waiting holds are flushed as soon as a path exists, whatever their age.
+const LARGE_BACKLOG_COUNT: u64 = 16_384;
 
 /// One end of a link.
 pub(crate) struct LinkMonitor {
@@ -38,6 +44,13 @@ pub(crate) struct LinkMonitor {
     hold_down_start_ms: Option<u64>,
     /// A `sent_count`, and a monotonic time by which that many holds existed.
     backlog_mark: Option<(u64, u64)>,
+    /// Whether a session has opened since the last silence timeout. Its handshake shows a path one
+    /// round trip before the first probe reply does.
+    has_new_session: bool,
+    /// The `target_count` that the current flush reaches once the window allows it.
+    flush_end_count: u64,
+    /// Present while holds can be cancelled.
+    send_window: Option<SendWindow>,
 }
 
 /// What the probes of the direct link imply for a detour.
@@ -65,6 +78,9 @@ impl LinkMonitor {
             last_contact_ms: now.monotonic_ms(),
             hold_down_start_ms: None,
             backlog_mark: None,
+            has_new_session: false,
+            flush_end_count: 0,
+            send_window: None,
         }
     }
 
@@ -80,9 +96,16 @@ impl LinkMonitor {
         self.detour = detour;
     }
 
-    /// Returns whether the direct link or a detour answers probes.
-    pub fn has_path(&self) -> bool {
-        self.get_rtt_ms().is_some() || self.detour != DetourCondition::Absent
+    /// Bounds the holds that may be sent and are not resolved. It needs protocol version 4.
+    pub fn enable_send_window(&mut self) {
+        self.send_window.get_or_insert_default();
+    }
+
+    /// Returns whether the direct link or a detour answers.
+    fn has_path(&self) -> bool {
+        self.has_new_session
+            || self.get_rtt_ms().is_some()
+            || self.detour != DetourCondition::Absent
     }
 
     pub fn get_direct_condition(&self, now: Now, peer: &PeerView) -> DirectCondition {
@@ -122,6 +145,7 @@ impl LinkMonitor {
     /// Gives a new session the whole silence timeout for its first probe reply.
     pub fn handle_connected(&mut self, now: Now) {
         self.record_contact(now.monotonic_ms());
+        self.has_new_session = true;
     }
 
     pub fn handle_probe_reply(&mut self, now: Now, rtt_ms: u64) {
@@ -137,21 +161,42 @@ impl LinkMonitor {
         let is_silent = self.expire_samples(now.monotonic_ms());
         let backlog_age_ms = self.measure_backlog_age(now, peer);
         let is_target_final = peer.resolved_count >= self.state.target_count;
+        let window_end_count = (self.send_window.as_mut())
+            .map_or(u64::MAX, |window| window.poll_end_count(now, peer.resolved_count))
+            .max(previous.get_send_limit().unwrap_or(0));
+        let limit_target = |target_count| match peer.sent_count > window_end_count {
+            true => LinkState::WINDOW_FLAG | window_end_count,
+            false => target_count,
+        };
         match self.state.mode {
-            LinkMode::Autonomous if self.is_hold_down_over() => self.leave_autonomous(now, peer),
+            LinkMode::Autonomous if self.is_hold_down_over() => {
+                self.leave_autonomous(now, limit_target(peer.sent_count));
+            }
+            LinkMode::Autonomous
+                if self.detour == DetourCondition::Usable
+                    && self.state.target_count == LinkState::CONTINUOUS_FLUSH => {}
             LinkMode::Autonomous if self.detour == DetourCondition::Usable => {
-                self.state.target_count = LinkState::CONTINUOUS_FLUSH;
+                self.state.target_count = limit_target(LinkState::CONTINUOUS_FLUSH);
             }
             LinkMode::Autonomous if self.state.is_flushing_continuously() => {
-                self.state.target_count = 0;
+                (self.state.target_count, self.flush_end_count) = (0, 0);
             }
-            LinkMode::Autonomous => {
-                let is_due = backlog_age_ms.is_some_and(|age| age >= self.settings.flush_age_ms);
-                if is_due && is_target_final && self.has_path() {
-                    self.state.target_count = peer.sent_count;
+            LinkMode::Autonomous if self.has_path() => {
+                let target_count = self.state.target_count;
+                let is_old = backlog_age_ms.is_some_and(|age| age >= self.settings.flush_age_ms);
+                let flushed_count = self.flush_end_count.max(target_count).max(peer.resolved_count);
+                let is_large = peer.sent_count >= flushed_count + LARGE_BACKLOG_COUNT;
+                if is_large || (is_old && is_target_final) {
+                    self.flush_end_count = peer.sent_count;
                 }
+                self.state.target_count =
+                    self.flush_end_count.clamp(target_count, window_end_count);
             }
+            LinkMode::Autonomous => {}
             _ if is_silent || self.is_slow(now) => self.enter_autonomous(now, peer),
+            LinkMode::Reconciling if self.state.has_window() => {
+                self.state.target_count = limit_target(peer.sent_count);
+            }
             LinkMode::Reconciling if is_target_final => self.set_mode(now, LinkMode::Connected, 0),
             LinkMode::Connected | LinkMode::Reconciling => {}
         }
@@ -169,6 +214,7 @@ impl LinkMonitor {
         if is_silent {
             self.window = RttWindow::default();
             self.hold_down_start_ms = None;
+            self.has_new_session = false;
         }
         is_silent
     }
@@ -217,14 +263,15 @@ impl LinkMonitor {
         if peer.recorded_head.is_some() || self.get_rtt_ms().is_some() || !self.is_first_contact() {
             self.state.autonomous_entries += 1;
         }
+        self.flush_end_count = 0;
         self.set_mode(now, LinkMode::Autonomous, 0);
     }
 
     /// Discards the samples from before the hold-down, which could otherwise cause a relapse.
-    fn leave_autonomous(&mut self, now: Now, peer: &PeerView) {
+    fn leave_autonomous(&mut self, now: Now, target_count: u64) {
         let start_ms = self.hold_down_start_ms.take().expect("the hold-down has started");
         self.window.restart_at(start_ms);
-        self.set_mode(now, LinkMode::Reconciling, peer.sent_count);
+        self.set_mode(now, LinkMode::Reconciling, target_count);
     }
 
     fn set_mode(&mut self, now: Now, mode: LinkMode, target_count: u64) {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream, get_unix_ms,
+    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, ProtocolVersion, RegionId,
+    Stream, get_unix_ms,
 };
 
 use crate::arrivals::ArrivalCounter;
@@ -269,6 +270,9 @@ impl Peer {
     ) -> io::Result<()> {
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
+        }
+        if view.administration.protocol_version >= ProtocolVersion::V4 {
+            self.link.enable_send_window();
         }
         let own_head = cut.get_head(self.region);
         // Before protocol version 4, clocks that step back must not revive a limit.

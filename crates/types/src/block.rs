@@ -230,6 +230,7 @@ impl Control {
             Self::SetHeadConfirmed(..) | Self::Rebuild(_) | Self::AdoptReadmission(_) => {
                 ProtocolVersion::V4
             }
+            Self::SetLinkState(_, state) if state.has_window() => ProtocolVersion::V4,
             Self::SetLinkState(..)
             | Self::CommitGlobalLog(_)
             | Self::SetReadableCheckpoint(_)

@@ -23,7 +23,8 @@ pub struct LinkState {
     pub changed_at_ms: u64,
     /// The number of recent relapses, which lengthens the hold-down.
     pub relapse_count: u32,
-    /// A reconciliation or flush lasts until this many holds are resolved.
+    /// A reconciliation or flush lasts until this many holds are resolved. See also
+    /// [`Self::CONTINUOUS_FLUSH`] and [`Self::WINDOW_FLAG`].
     pub target_count: u64,
     /// How often the link has entered [`LinkMode::Autonomous`], not counting the wait for the
     /// first contact with the peer.
@@ -33,16 +34,24 @@ pub struct LinkState {
 impl LinkState {
     /// The `target_count` of a flush without an end, while a detour carries the holds.
     pub const CONTINUOUS_FLUSH: u64 = u64::MAX;
+    /// Marks the `target_count` of a reconciliation or a detour that may so far send only a part of
+    /// its backlog. The other bits are the number of those holds. It needs protocol version 4.
+    pub const WINDOW_FLAG: u64 = 1 << 63;
 
-    /// Returns whether the link is autonomous, and its holds are sent at once over a detour.
+    /// Returns whether `target_count` is a send limit with [`Self::WINDOW_FLAG`].
+    pub fn has_window(&self) -> bool {
+        (Self::WINDOW_FLAG..Self::CONTINUOUS_FLUSH).contains(&self.target_count)
+    }
+
+    /// Returns whether the link is autonomous, and its holds are sent over a detour.
     pub fn is_flushing_continuously(&self) -> bool {
-        self.mode == LinkMode::Autonomous && self.target_count == Self::CONTINUOUS_FLUSH
+        self.mode == LinkMode::Autonomous && self.target_count >= Self::WINDOW_FLAG
     }
 
     /// Returns how many holds may be sent, or `None` if there is no limit.
     pub fn get_send_limit(&self) -> Option<u64> {
         let is_limited = self.mode == LinkMode::Autonomous && !self.is_flushing_continuously();
-        is_limited.then_some(self.target_count)
+        (is_limited || self.has_window()).then_some(self.target_count & !Self::WINDOW_FLAG)
     }
 }
 

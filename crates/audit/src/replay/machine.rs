@@ -11,7 +11,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Concealment,
-    Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome,
+    Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, Membership, Outcome,
     ProtocolVersion, Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
@@ -518,8 +518,7 @@ impl Machine {
             }
             Control::SetLinkState(peer, state) => {
                 let peer = self.require_peer(*peer)?;
-                let is_autonomous = state.mode == LinkMode::Autonomous;
-                self.channels[peer].send_limit = is_autonomous.then_some(state.target_count);
+                self.channels[peer].send_limit = state.get_send_limit();
             }
             &Control::CountDownDrainLimits(elapsed_ms) => {
                 let get_count = |source: RegionId| self.channels[source.index()].decided_count;

@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 
+use super::send_window::MIN_WINDOW_COUNT;
 use super::*;
 use crate::rtt_window::PROBE_INTERVAL_MS;
 
@@ -21,6 +22,8 @@ struct Trace {
     /// The times at which `resolved_count` reaches each value.
     resolutions: VecDeque<(u64, u64)>,
     max_age_ms: u64,
+    /// While set, probes are answered and no hold is.
+    is_drain_paused: bool,
 }
 
 impl Trace {
@@ -34,6 +37,7 @@ impl Trace {
             replies: Vec::new(),
             resolutions: VecDeque::new(),
             max_age_ms: 0,
+            is_drain_paused: false,
         }
     }
 
@@ -61,7 +65,7 @@ impl Trace {
         }
         self.holds.push_back((time_ms, now.unix_ms));
         self.peer.sent_count += 1;
-        if rtt_ms.is_some() {
+        if rtt_ms.is_some() && !self.is_drain_paused {
             let count = self.monitor.state().get_send_limit().unwrap_or(self.peer.sent_count);
             self.resolutions.push_back((time_ms + FINALITY_MS, count));
         }
@@ -87,6 +91,21 @@ impl Trace {
             self.run_step(get_rtt_ms(self.time_ms - start_ms));
         }
         self.time_ms - start_ms
+    }
+
+    /// Fails the link, and adds `hold_count` holds.
+    fn create_backlog(&mut self, hold_count: u64) {
+        self.monitor.enable_send_window();
+        self.run_until_mode(LinkMode::Autonomous, |_| None);
+        self.holds.extend(std::iter::repeat_n((self.time_ms, self.time_ms), hold_count as usize));
+        self.peer.sent_count += hold_count;
+        self.run_for(1000, |_| None);
+    }
+
+    /// Returns the holds that may be sent and are not resolved.
+    fn count_sendable(&self) -> u64 {
+        let limit = self.monitor.state.get_send_limit().unwrap_or(u64::MAX);
+        limit.min(self.peer.sent_count).saturating_sub(self.peer.resolved_count)
     }
 
     /// Returns the time that a healthy link needs to leave autonomous mode, in whole seconds.
@@ -202,4 +221,87 @@ fn link_that_stops_answering_during_its_hold_down_allows_a_detour() {
     assert_eq!(get_condition(&trace), DirectCondition::Recovering);
     trace.run_for(200 + QUIET_MS, |_| None);
     assert_eq!(get_condition(&trace), DirectCondition::Degraded);
+}
+
+#[test]
+fn large_backlog_does_not_wait_for_the_hold_down_of_a_second_outage() {
+    for (hold_count, is_flushed) in [(LARGE_BACKLOG_COUNT / 2, false), (LARGE_BACKLOG_COUNT, true)]
+    {
+        let mut trace = Trace::connect();
+        trace.degrade_link();
+        trace.run_until_mode(LinkMode::Connected, |_| Some(200));
+        trace.create_backlog(hold_count);
+        assert_eq!(trace.count_sendable(), 0);
+        let sent_count = trace.peer.sent_count;
+        trace.run_for(1500, |_| Some(200));
+        assert_eq!(trace.peer.resolved_count >= sent_count, is_flushed);
+        assert_eq!(trace.measure_hold_down_seconds(), 6);
+        assert_eq!(trace.monitor.state.autonomous_entries, 2);
+    }
+}
+
+#[test]
+fn new_session_starts_a_flush_before_the_first_probe_reply() {
+    let mut trace = Trace::connect();
+    trace.create_backlog(LARGE_BACKLOG_COUNT);
+    trace.monitor.handle_connected(Now { monotonic_us: trace.time_ms * 1000, unix_ms: 0 });
+    trace.run_step(None);
+    assert_eq!(trace.monitor.state.get_send_limit(), Some(trace.peer.sent_count));
+    // The session is no path after the silence timeout.
+    let send_limit = trace.monitor.state.get_send_limit();
+    trace.run_for(3000, |_| None);
+    trace.create_backlog(LARGE_BACKLOG_COUNT);
+    assert_eq!(trace.monitor.state.get_send_limit(), send_limit);
+}
+
+#[test]
+fn path_that_resolves_nothing_makes_only_one_window_sendable() {
+    for detour in [DetourCondition::Absent, DetourCondition::Usable] {
+        let mut trace = Trace::connect();
+        trace.degrade_link();
+        trace.create_backlog(3 * MIN_WINDOW_COUNT);
+        trace.run_for(3000, |_| None);
+        trace.is_drain_paused = true;
+        trace.monitor.set_detour(detour);
+        // A flush or the detour, and then a reconciliation.
+        for mode in [LinkMode::Autonomous, LinkMode::Reconciling, LinkMode::Reconciling] {
+            trace.run_for(1500, |_| Some(200));
+            assert_eq!(trace.monitor.state.mode, mode);
+            let count = trace.count_sendable();
+            assert!((MIN_WINDOW_COUNT / 2..=MIN_WINDOW_COUNT).contains(&count), "{count}");
+        }
+    }
+}
+
+#[test]
+fn window_grows_with_the_drain_and_ends_with_it() {
+    let mut trace = Trace::connect();
+    trace.create_backlog(10 * MIN_WINDOW_COUNT);
+    let elapsed_ms = trace.run_until_mode(LinkMode::Connected, |_| Some(200));
+    assert!(elapsed_ms < 6 * FINALITY_MS, "{elapsed_ms}");
+    assert!(trace.holds.len() <= 2 * (FINALITY_MS / STEP_MS) as usize, "{}", trace.holds.len());
+}
+
+#[test]
+fn new_leader_continues_a_drain_at_its_window() {
+    for (detour, rtt_ms) in [
+        (DetourCondition::Absent, Some(700)),
+        (DetourCondition::Absent, Some(200)),
+        (DetourCondition::Usable, None),
+    ] {
+        let mut trace = Trace::connect();
+        trace.create_backlog(10 * MIN_WINDOW_COUNT);
+        let sent_count = trace.peer.sent_count;
+        trace.monitor.set_detour(detour);
+        trace.run_for(2500, |_| rtt_ms);
+        let (state, now) =
+            (trace.monitor.state, Now { monotonic_us: trace.time_ms * 1000, unix_ms: 0 });
+        assert!(state.get_send_limit().is_some_and(|limit| (1..sent_count).contains(&limit)));
+        trace.monitor = LinkMonitor::new(LinkSettings::default(), state, now);
+        trace.monitor.enable_send_window();
+        trace.monitor.set_detour(detour);
+        trace.run_for(8000, |_| rtt_ms.or(Some(700)));
+        assert!(trace.peer.resolved_count >= sent_count, "{:?}", trace.monitor.state);
+        assert!(!trace.monitor.state.has_window());
+    }
 }

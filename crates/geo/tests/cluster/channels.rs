@@ -329,3 +329,29 @@ fn drain_rate_limits_the_holds_sent_whatever_their_size() {
         assert!(elapsed_ms > 2000, "20,000 holds at 5,000 per second took {elapsed_ms} ms");
     }
 }
+
+#[test]
+fn brief_reconnection_leaves_the_holds_beyond_one_window_cancellable() {
+    const HOLD_COUNT: u64 = 900_000;
+    let mut cluster = Cluster::new(2, 200, 1);
+    cluster.run_for(1000);
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_for(4000);
+    for _ in 0..HOLD_COUNT / 10_000 {
+        (0..10_000).for_each(|_| cluster.submit_transfer(0, 1));
+        cluster.run_step();
+    }
+    cluster.regions[1].is_drain_paused = true;
+    cluster.network.heal_links();
+    let get_mode = |cluster: &Cluster| cluster.regions[0].view.peers[1].link.mode;
+    cluster.run_until(3000, |cluster| get_mode(cluster) == LinkMode::Reconciling);
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_until(4000, |cluster| get_mode(cluster) == LinkMode::Autonomous);
+    let sendable_count = cluster.regions[0].view.channels[1].cancellations.sendable_count;
+    assert!((786_432..786_432 + 256).contains(&sendable_count), "{sendable_count}");
+    cluster.regions[1].is_drain_paused = false;
+    cluster.network.heal_links();
+    // The hold-down now takes 8 s.
+    cluster.drain_and_check(4000);
+    assert_eq!(cluster.regions[0].view.peers[1].link.autonomous_entries, 2);
+}
