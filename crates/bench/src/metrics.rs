@@ -179,6 +179,11 @@ impl RegionMeter<'_> {
         baseline_p99_ms: Option<f64>,
         report: &mut RegionReport,
     ) {
+        if let Ok(path) = std::env::var("ZLEDGER_FLOOR_FILE") {
+            let latencies: Vec<_> = self.iter_local_transfers(interval).map(get_latency).collect();
+            let path = format!("{path}.latencies.{:012}.{}", interval.start, self.region);
+            std::fs::write(path, format!("{latencies:?}")).expect("the directory is writable");
+        }
         let seconds = self.group_by_second(interval);
         let all = Latencies::sum(&seconds);
         report.local_p50_ms = all.get_quantile_ms(0.5);

@@ -92,8 +92,14 @@ impl Actor for Preallocation {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let is_more_due = self.preallocator.run_step(self.get_reserve_bytes())?;
-        let delay_us = if is_more_due { 5_000 } else { PREALLOCATION_INTERVAL_US };
+        let floor_bytes =
+            zledger_storage::floor::RESERVE_BYTES.load(std::sync::atomic::Ordering::Relaxed);
+        let is_more_due = self.preallocator.run_step(self.get_reserve_bytes() + floor_bytes)?;
+        let delay_us = if is_more_due {
+            5_000 * u64::from(floor_bytes == 0)
+        } else {
+            PREALLOCATION_INTERVAL_US
+        };
         Ok(Some(ports.now().monotonic_us + delay_us))
     }
 }

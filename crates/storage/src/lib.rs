@@ -18,6 +18,7 @@
 mod derived;
 mod disk;
 mod error;
+pub mod floor;
 mod format;
 mod index;
 mod log;

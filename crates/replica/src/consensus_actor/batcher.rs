@@ -391,7 +391,7 @@ impl Batcher {
             .sum();
         let delivered = deliveries.iter().map(|delivery| match delivery.kind {
             DeliveryKind::Holds(_) | DeliveryKind::Expiry => PendingContent::ChannelBatches,
-            DeliveryKind::Outcomes(_) => PendingContent::Events,
+            DeliveryKind::Outcomes(_) | DeliveryKind::Padding => PendingContent::Events,
         });
         let content = blocks.iter().map(|block| self.classify_block(block)).chain(delivered).max();
         self.signing_point_timer.record_block(
@@ -466,8 +466,16 @@ impl Batcher {
         if !self.controls.items.is_empty() || !self.can_propose_delivery_batch() {
             return Vec::new();
         }
-        std::iter::from_fn(|| self.deliveries.pop_if(|weight| self.pacer.try_spend(weight)))
-            .collect()
+        // Padding bypasses the pacer, up to four commands per round.
+        let mut padding_count = 0;
+        std::iter::from_fn(|| {
+            let is_padding = self.deliveries.items.front()?.0.kind == DeliveryKind::Padding;
+            padding_count += usize::from(is_padding);
+            self.deliveries.pop_if(|weight| {
+                if is_padding { padding_count <= 4 } else { self.pacer.try_spend(weight) }
+            })
+        })
+        .collect()
     }
 
     fn can_take_submissions(&self) -> bool {

@@ -19,6 +19,8 @@ pub(super) enum DeliveryKind {
     Outcomes(RegionId),
     /// This region's overdue holds.
     Expiry,
+    /// Bytes that execute nothing.
+    Padding,
 }
 
 /// An encoded command that delivers holds or outcomes, or expires holds.
@@ -63,6 +65,18 @@ impl Delivery {
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
         let version = command.get_version();
         Self { bytes, weight, kind, deadlines_ms, version, prefetch_hash, batch_number: None }
+    }
+
+    pub(super) fn create_padding(bytes: Vec<u8>) -> Self {
+        Self {
+            prefetch_hash: Some(hash_leaf(&bytes)),
+            bytes: bytes.into(),
+            weight: 65,
+            kind: DeliveryKind::Padding,
+            deadlines_ms: Vec::new(),
+            version: ProtocolVersion::V1,
+            batch_number: None,
+        }
     }
 
     pub(super) fn is_from(&self, source: RegionId) -> bool {

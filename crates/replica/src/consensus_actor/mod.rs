@@ -20,6 +20,7 @@ mod membership;
 mod message;
 mod openings;
 mod pacer;
+mod padding;
 mod peak_schedule;
 mod pending;
 mod prefetch;
@@ -113,6 +114,9 @@ pub struct ConsensusActor {
     losses: LossTracker,
     fence: cancellation_fence::FenceTracker,
     pause: PauseState,
+    padding: std::sync::mpsc::Receiver<Delivery>,
+    /// The padding commands that are not proposed yet.
+    padding_count: usize,
 }
 
 impl ConsensusActor {
@@ -151,6 +155,8 @@ impl ConsensusActor {
             resumption: None,
             losses: LossTracker::new(executed_term),
             pause: PauseState::default(),
+            padding: padding::start_generator(),
+            padding_count: 0,
         }
     }
 
@@ -261,6 +267,7 @@ impl ConsensusActor {
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
         self.distributor = Distributor::new(status.term);
+        self.padding_count = 0;
         self.clock.confirmation_start_us = None;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
@@ -412,6 +419,13 @@ impl Actor for ConsensusActor {
                 self.forward_submissions(status, ports);
             }
             let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);
+            while self.leader_state.is_some()
+                && self.padding_count < 32
+                && let Ok(delivery) = self.padding.try_recv()
+            {
+                self.padding_count += 1;
+                self.distributor.push_delivery(delivery);
+            }
             self.distribute_channel_batches(now.monotonic_us, ports);
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
             let due_time_us = due_time_us.min(probe_time_us);

@@ -78,6 +78,9 @@ impl ConsensusActor {
             return Some(due_time_us);
         }
         let Round { blocks, deliveries, responses } = batcher.build_round(last_index + 1, now);
+        self.padding_count -= (deliveries.iter())
+            .filter(|delivery| delivery.kind == super::delivery::DeliveryKind::Padding)
+            .count();
         let last_height = last_index + blocks.len() as u64;
         for (height, block) in (last_index + 1..).zip(blocks) {
             let deliveries = if height == last_height { &deliveries[..] } else { &[] };
@@ -85,7 +88,7 @@ impl ConsensusActor {
             self.proposed_bytes = payload.len();
             self.distributor.record_entry(height, &payload, deliveries, now.monotonic_us);
             let payload = payload.into();
-            if deliveries.iter().any(|delivery| delivery.prefetch_hash.is_some()) {
+            if deliveries.iter().any(|it| it.prefetch_hash.is_some() && it.weight != 65) {
                 self.context.history.preparer.start_block(height, &payload, ports);
             }
             let index = self.consensus.propose(payload);

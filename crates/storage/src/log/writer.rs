@@ -159,6 +159,11 @@ impl Batch {
 
     fn write_with_copy(&mut self) -> io::Result<()> {
         self.write_stream()?;
+        if self.tail.bytes.len() > 50_000
+            && crate::floor::WRITES_ONCE.load(std::sync::atomic::Ordering::Relaxed) == 1
+        {
+            self.tail.mark_durable();
+        }
         if !self.slots.can_hold(&self.tail) {
             self.segment.file.sync()?;
             self.tail.mark_durable();

@@ -44,14 +44,21 @@ pub(crate) fn write_command(command: &Command, buffer: &mut Vec<u8>) {
 
 pub(crate) fn read_block(input: &mut &[u8]) -> Option<Block> {
     let (time_ms, is_signing_point, requests, command_count): (_, _, _, usize) = read_value(input)?;
-    let read_command = |_| match *input {
+    let read_command = |input: &mut &[u8]| match *input {
         [DELIVER_HOLDS, rest @ ..] => {
             *input = rest;
             Some(Command::DeliverHolds(read_value(input)?, read_channel_batch(input)?))
         }
         _ => read_value(input),
     };
-    let commands = (0..command_count).map(read_command).collect::<Option<_>>()?;
+    let mut commands = Vec::new();
+    for _ in 0..command_count {
+        if let [0x7f, a, b, c, d, rest @ ..] = *input {
+            *input = rest.get(u32::from_le_bytes([*a, *b, *c, *d]) as usize..)?;
+        } else {
+            commands.push(read_command(input)?);
+        }
+    }
     Some(Block { time_ms, is_signing_point, requests, commands })
 }
 
