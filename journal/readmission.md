@@ -166,3 +166,25 @@ stopped too. Holds then end by a verdict.
 A parcel's leaf covers the time of each hold, so the plan repeats each run of equal times in a block of its own. Where a time decreases, a lost
 block had a time reset, and `RebuildStep::ResetTime` repeats it. An alarm records an empty list of debited banks in place of the stopped region's
 answer. The first head of the new epoch removes it, not the approval, which would have made the peers' ISO 20022 payments wait during the rebuild.
+
+## Refusals after the approval, and a repeated plan
+
+**A refusal after the approval.** A backup from before a member change passed the request and the approval, and only `readmit` refused it. The
+approval had retired the old epoch, so a restore with a rollback raised no alarm in the peers, and their holds took no verdict. The request now
+compares the member sets, the peers' epochs, the recorded heads at the backup's heights and the backup's own closure state. For the heads, a peer
+serves `EvidenceQuery::Blocks` without an approval. `readmit` still makes every comparison, because the records can grow until the approval.
+
+**A repeated plan.** Two runs of `readmit` gave different blocks, and a region whose hosts had both committed nothing. `rebuild-plan.json` now
+records the inputs, and a repetition reuses the blocks, so only the restore's own entry differs, as after a repeated `backup check`. Other inputs
+are refused. Letting a leader replace a whole rebuild was not tried: it changes the rules that protect committed entries from a restore.
+
+Left to do:
+
+- A verdict on a channel that is approved and never rebuilt. Accepting `DecideHolds` on a closed channel is not enough: `readmit` may already have
+  read the evidence, so its rebuild would credit a hold that the verdict refunds. The verdict must also retire the approved epoch, for example by
+  raising an alarm that only a later approval resolves. That needs the model, the auditor's rules and the simulator.
+- The request does not yet compare final heads, the endings of holds, or the contents of the channels. `approve-readmission` does not repeat the
+  request's checks, so it accepts a request that is stale or written by hand.
+- Hosts with different plans, from two copies of a backup or from two requests, still stop without naming the cause.
+- No test covers the request's refusals for a peer's epoch and for closure state. The member set and head comparisons in `readmit` lost their
+  process tests, whose backups the request now refuses.

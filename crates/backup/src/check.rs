@@ -155,13 +155,8 @@ impl Clearance {
     /// Returns the entries that every host appends to `archive`: any rebuild blocks, and then the
     /// restore's own.
     pub(crate) fn create_entries(&self, archive: &Archive) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        if let Some(hash) = self.rebuild_hash {
-            let path = archive.directory.join(REBUILD_FILE);
-            let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
-            ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
-            entries = LogPage::decode(&bytes)?.0;
-        }
+        let entries = self.rebuild_hash.map(|hash| read_rebuild(archive, hash));
+        let mut entries = entries.transpose()?.unwrap_or_default();
         let last = archive.read_last_entry()?.context("the backup is empty")?;
         let requests = self.credential_changes.build_requests(self.header_hash);
         let last = entries.last().unwrap_or(&last);
@@ -414,6 +409,14 @@ pub(crate) async fn require_no_answer(
         ),
     };
     join_all(urls.iter().map(check_replica)).await.into_iter().collect()
+}
+
+/// Returns the rebuild blocks in `archive`, whose file must have the hash `hash`.
+pub(crate) fn read_rebuild(archive: &Archive, hash: Hash) -> Result<Vec<Entry>> {
+    let path = archive.directory.join(REBUILD_FILE);
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+    ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
+    Ok(LogPage::decode(&bytes)?.0)
 }
 
 fn get_clearance_path(archive: &Archive) -> PathBuf {

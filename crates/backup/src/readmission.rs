@@ -2,6 +2,9 @@
 //!
 //! Like a clearance, the blocks are a file in the backup, so every host restores the same ones.
 
+mod preconditions;
+mod stored_plan;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +17,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::{Client, api};
 use zledger_config::{read_json, write_json};
+use zledger_replica::decode_block;
 use zledger_replica::readmission::{
     EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes, plan_readmission,
 };
@@ -25,8 +29,10 @@ use zledger_types::{
     RegionId, Request, is_approval_majority, is_valid_justification,
 };
 
+use self::preconditions::{check_preconditions, require_common_prefix};
+use self::stored_plan::PlanInputs;
 use crate::check::{compare_with_regions, require_no_answer};
-use crate::verify::{ExecutedBackup, execute_backup};
+use crate::verify::execute_backup;
 use crate::{Archive, CheckOptions, Clearance, Progress};
 
 const REQUEST_FILE: &str = "readmission-request.json";
@@ -117,7 +123,8 @@ pub async fn request_readmission(
     );
     let region = &archive.manifest.region;
     require_no_answer(client, region, replica_urls).await?;
-    let ledger = execute_backup(archive, genesis, &[], report_progress)?.ledger;
+    let backup = execute_backup(archive, genesis, &[], report_progress)?;
+    let ledger = &backup.ledger;
     ensure!(
         ledger.administration().protocol_version >= ProtocolVersion::V4,
         "a readmission needs protocol version 4, which the backup has not activated"
@@ -126,6 +133,7 @@ pub async fn request_readmission(
     for (_, request) in read_recorded_requests(archive, genesis, client).await? {
         epoch = epoch.max(request.map_or(0, |request| request.epoch));
     }
+    check_preconditions(archive, genesis, client, &backup).await?;
     let base = ledger.get_block_tree();
     let request = api::ReadmissionRequest {
         region: region.as_str().into(),
@@ -238,7 +246,7 @@ pub async fn prepare_readmission(
         others.map(|peer| collect_evidence(archive, genesis, client, &backup.ledger, peer)),
     )
     .await?;
-    require_common_prefix(&backup, &peers)?;
+    require_common_prefix(&backup, peers.iter().flat_map(EvidenceCollector::get_base_heads))?;
     let holds = list_indeterminate_holds(&peers);
     let holds: Vec<_> = holds.map(|hold| ListedHold::new(genesis, hold)).collect();
     let (indeterminate_file, indeterminate_count) =
@@ -276,12 +284,21 @@ pub async fn prepare_readmission(
         serial: clearance.get_serial(),
     };
     let last = archive.read_last_entry()?.context("the backup is empty")?;
-    let entries =
-        plan_readmission(genesis, &mut backup.ledger, &mut backup.outbox, &last, &peers, &options)?;
+    let (inputs, ledger) = (PlanInputs::new(&options, indeterminate_count), &mut backup.ledger);
+    let entries = match inputs.load_entries(archive)? {
+        Some(entries) => {
+            for entry in &entries {
+                ledger.execute(&decode_block(entry)?, &mut backup.outbox)?;
+            }
+            entries
+        }
+        None => plan_readmission(genesis, ledger, &mut backup.outbox, &last, &peers, &options)?,
+    };
     let after = count_items(&backup.ledger);
     let lost_writes_file = archive.directory.join(LOST_WRITES_FILE);
     write_json(&lost_writes_file, &options.lost_writes)?;
     clearance.store_rebuild(archive, entries)?;
+    inputs.store_plan(archive, clearance.rebuild_hash.expect("`store_rebuild` sets the hash"))?;
     clearance.store(archive, &mut backup)?;
     Ok(ReadmissionReport {
         epoch,
@@ -295,26 +312,6 @@ pub async fn prepare_readmission(
         unused_receipt_count: unused.len(),
         clearance,
     })
-}
-
-/// Fails if `backup` continues from a rollback or a fork. The approval would excuse only the blocks
-/// above it, so the other regions' records would contradict the new epoch for good.
-fn require_common_prefix(backup: &ExecutedBackup, peers: &[EvidenceCollector]) -> Result<()> {
-    let readmissions = &backup.ledger.administration().readmissions;
-    let heads = peers.iter().flat_map(EvidenceCollector::get_base_heads).filter(|(height, _)| {
-        *height > backup.checkpointed_height && !readmissions.is_lost_height(*height)
-    });
-    let mut common_height = backup.checkpointed_height;
-    for (height, hash) in BTreeSet::from_iter(heads) {
-        ensure!(
-            backup.recent_head_hashes.get(height) == Some(hash),
-            "another region has recorded a head at height {height} that the backup contradicts; \
-             request again from an earlier backup, or from a new one with `zledger backup create \
-             --from-disk CONFIG --last-height {common_height}`"
-        );
-        common_height = *height;
-    }
-    Ok(())
 }
 
 /// Iterates over the credentials that `receipts` show to be revoked, which is irreversible.

@@ -9,17 +9,21 @@ use zledger_types::{OutcomeBatch, RebuildStep, Stream};
 
 use super::{BlockBuilder, EvidenceCollector, require, require_agreement};
 
-/// Fails if the backup, whose state is `base`, is of a chain that has taken part in a closure, or
-/// that a recorded final head contradicts.
-pub(super) fn require_base_before_closure(
-    base: &RegionView,
-    peers: &[EvidenceCollector],
-) -> io::Result<()> {
+/// Fails if the backup, whose state is `base`, has taken part in a closure after its own alarm.
+pub fn require_no_closure(base: &RegionView) -> io::Result<()> {
     let has_alarm = base.peers[base.membership.region.index()].alarm.is_some();
     let has_closure = base.channels.iter().any(|it| it.closure != ClosureState::default());
     require(!(has_alarm && has_closure), || {
         "the backup has ended holds after an alarm about its region; use an earlier one".to_owned()
-    })?;
+    })
+}
+
+/// Like [`require_no_closure`], and also fails if a recorded final head contradicts the backup.
+pub(super) fn require_base_before_closure(
+    base: &RegionView,
+    peers: &[EvidenceCollector],
+) -> io::Result<()> {
+    require_no_closure(base)?;
     peers.iter().try_for_each(|evidence| {
         require_agreement(!evidence.has_final_head_in_base, evidence.peer, "a final head")
     })

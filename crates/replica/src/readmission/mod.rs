@@ -25,6 +25,7 @@ use zledger_types::{
 };
 
 use self::builder::BlockBuilder;
+pub use self::endings::require_no_closure;
 pub use self::evidence::EvidenceCollector;
 use self::funding::Advances;
 use self::incoming::LostDecisions;

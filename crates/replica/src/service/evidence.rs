@@ -61,14 +61,15 @@ impl<P: Ports> Service<P> {
     }
 
     /// Reads evidence about `region`. It exists from the approval of that region's readmission
-    /// until the first head of its new epoch.
+    /// until the first head of its new epoch. Blocks are always served, for the request's checks.
     pub async fn read_channel_evidence(
         &self,
         region: RegionId,
         query: EvidenceQuery,
     ) -> Result<EvidencePage, ServiceError> {
         self.wait_until_current().await?;
-        if !self.context.history.get_view().is_channel_closed(region) {
+        let is_history = matches!(query, EvidenceQuery::Blocks(_));
+        if !is_history && !self.context.history.get_view().is_channel_closed(region) {
             let get_name = |region| self.context.genesis.get_region_name(region);
             return Err(ServiceError::NotFound(format!(
                 "{} has approved no readmission of {} that is still pending",

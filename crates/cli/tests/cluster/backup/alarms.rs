@@ -3,7 +3,7 @@
 use zledger_client::api::{Checkpoint, OutcomeStatus, TransferRequest};
 
 use super::back_up;
-use super::drill::{APPROVE, REQUEST, WATCH, audit_epoch, readmit_region, reconcile};
+use super::drill::{REQUEST, WATCH, audit_epoch, readmit_region, reconcile};
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 const FROM_DISK: &str = "--from-disk replicas/sg-0/server.toml";
@@ -80,13 +80,12 @@ async fn rolled_back_region_is_readmitted_from_the_common_prefix_of_its_disk() {
         cluster.run_json(&format!("backup create backup {FROM_DISK}{arguments}")).await;
     };
     replace_backup("").await;
-    cluster.run_json(REQUEST).await;
-    cluster.run_json(APPROVE).await;
-    let refusal = cluster.run_failing(super::drill::READMIT).await;
+    let refusal = cluster.run_failing(REQUEST).await;
+    assert!(!cluster.get_directory().join("backup/readmission-request.json").exists());
     let (_, height) = refusal.split_once("--last-height ").expect(&refusal);
     replace_backup(&format!(" --last-height {}", height.split_once('`').unwrap().0)).await;
     readmit_region(&cluster, "deliver").await;
-    assert_recovered(cluster, &held, 2).await;
+    assert_recovered(cluster, &held, 1).await;
 }
 
 #[tokio::test]

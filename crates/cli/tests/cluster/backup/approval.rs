@@ -6,9 +6,9 @@ use serde_json::{Value, json};
 use zledger_client::api::{AdminAction, AdminRequest, ReadmissionRequest, Uuid};
 use zledger_testbed::ReplicaName;
 
-use super::back_up;
 use super::drill::{APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region};
-use crate::support::{TestCluster, wait_until};
+use super::{back_up, format_restore};
+use crate::support::{TestCluster, build_transfer, wait_until};
 
 async fn assert_refusal(cluster: &TestCluster, command: &str, expected: &str) {
     let refusal = cluster.run_failing(command).await;
@@ -106,7 +106,6 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     cluster.open_account("fra:1:1", 100).await;
     back_up(&cluster).await;
     assert_refusal(&cluster, REQUEST, "sg-0 is running").await;
-    cluster.run_json("admin rotate-key sg").await;
     cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.kill_replicas(&replicas).await;
@@ -116,7 +115,6 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     assert_refusal(&cluster, READMIT, "a majority of the other regions must approve").await;
     cluster.run_json(APPROVE).await;
     let readmit = format!("{READMIT} --indeterminate deliver --justification test");
-    assert_refusal(&cluster, &readmit, "the backup lacks member set 1").await;
     fs::write(cluster.get_directory().join("bad.json"), r#"{"receipt": "AAAA"}"#).unwrap();
     assert_refusal(&cluster, &format!("{readmit} --receipts bad.json"), "is malformed").await;
     let restore =
@@ -135,6 +133,49 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     fs::write(&path, second_request).unwrap();
     cluster.run_json(&readmit).await;
     restore_region(&cluster).await;
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn request_refuses_a_backup_that_predates_a_member_change() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    back_up(&cluster).await;
+    cluster.run_json("admin rotate-key sg").await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+
+    assert_refusal(&cluster, REQUEST, "the backup lacks member set 1").await;
+    assert!(!cluster.get_directory().join("backup/readmission-request.json").exists());
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    assert_eq!(cluster.run_json(REQUEST).await["epoch"], 1);
+}
+
+#[tokio::test]
+async fn region_starts_if_readmit_is_repeated_between_the_restores() {
+    let cluster = TestCluster::start(&["sg", "fra"], 3).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    back_up(&cluster).await;
+    let transfer = build_transfer("sg:1:1", "fra:1:1", 10);
+    let reply = json!(cluster.send_transfer(&transfer).await);
+    fs::write(cluster.get_directory().join("reply.json"), reply.to_string()).unwrap();
+    cluster.wait_until_final(&transfer).await;
+    lose_disks(&cluster).await;
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+
+    let replicas = cluster.topology.list_region_replicas("sg");
+    for replica in &replicas {
+        assert_eq!(cluster.run_json(READMIT).await["rebuilt_hold_count"], 1);
+        cluster.run_json(&format!("{} --whole-region", format_restore(replica))).await;
+    }
+    let readmit = format!("{READMIT} --receipts reply.json");
+    assert_refusal(&cluster, &readmit, "restore every host again").await;
+    cluster.restart_replicas(&replicas).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (85, 0));
     cluster.check_invariants().await;
 }
 
