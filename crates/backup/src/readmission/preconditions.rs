@@ -2,6 +2,7 @@
 //! an approval cannot be withdrawn.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -37,7 +38,7 @@ async fn require_member_sets(client: &Client, backup: &ExecutedBackup, name: &st
     let membership = backup.ledger.get_view().membership;
     let mut history = membership.history.clone();
     for encoded in &client.get_member_sets(name).await?.sets {
-        let endorsed = decode_member_set(encoded)?;
+        let endorsed = Arc::new(decode_member_set(encoded)?);
         let number = endorsed.set.number;
         let is_new = history.insert(&endorsed).with_context(|| {
             format!("the backup contradicts member set {number}, which {name} has")
