@@ -188,3 +188,9 @@ Left to do:
 - Hosts with different plans, from two copies of a backup or from two requests, still stop without naming the cause.
 - No test covers the request's refusals for a peer's epoch and for closure state. The member set and head comparisons in `readmit` lost their
   process tests, whose backups the request now refuses.
+
+What ran, once each: `request_refuses_a_backup_that_predates_a_member_change`, `region_starts_if_readmit_is_repeated_between_the_restores`,
+`readmit_refuses_other_inputs_until_its_plan_is_deleted`, `plan_refuses_each_missing_or_outdated_input` and
+`rolled_back_region_is_readmitted_from_the_common_prefix_of_its_disk` pass. With an earlier binary, the first fails because the request succeeds,
+and the second because sg-0 is not ready after 90 s. The other readmission tests, the simulator, `checks/promises` and the SDK's tests did not run,
+although all but the simulator use the changed request.

@@ -152,9 +152,9 @@ async fn request_refuses_a_backup_that_predates_a_member_change() {
     assert_eq!(cluster.run_json(REQUEST).await["epoch"], 1);
 }
 
-#[tokio::test]
-async fn region_starts_if_readmit_is_repeated_between_the_restores() {
-    let cluster = TestCluster::start(&["sg", "fra"], 3).await;
+/// Loses `sg` with one transfer of 10, whose reply is in `reply.json`, and approves its request.
+async fn approve_lost_region(replica_count: u8) -> TestCluster {
+    let cluster = TestCluster::start(&["sg", "fra"], replica_count).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("fra:1:1", 100).await;
     back_up(&cluster).await;
@@ -165,14 +165,29 @@ async fn region_starts_if_readmit_is_repeated_between_the_restores() {
     lose_disks(&cluster).await;
     cluster.run_json(REQUEST).await;
     cluster.run_json(APPROVE).await;
+    cluster
+}
 
+#[tokio::test]
+async fn readmit_refuses_other_inputs_until_its_plan_is_deleted() {
+    let cluster = approve_lost_region(1).await;
+    cluster.run_json(READMIT).await;
+    let readmit = format!("{READMIT} --receipts reply.json");
+    assert_refusal(&cluster, &readmit, "restore every host again").await;
+    fs::remove_file(cluster.get_directory().join("backup/rebuild-plan.json")).unwrap();
+    cluster.run_json(&readmit).await;
+    restore_region(&cluster).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+}
+
+#[tokio::test]
+async fn region_starts_if_readmit_is_repeated_between_the_restores() {
+    let cluster = approve_lost_region(3).await;
     let replicas = cluster.topology.list_region_replicas("sg");
     for replica in &replicas {
         assert_eq!(cluster.run_json(READMIT).await["rebuilt_hold_count"], 1);
         cluster.run_json(&format!("{} --whole-region", format_restore(replica))).await;
     }
-    let readmit = format!("{READMIT} --receipts reply.json");
-    assert_refusal(&cluster, &readmit, "restore every host again").await;
     cluster.restart_replicas(&replicas).await;
     cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (85, 0));
