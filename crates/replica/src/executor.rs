@@ -144,7 +144,14 @@ impl Executor {
         let history = &self.context.history;
         let status = self.context.consensus_actor.get().consensus;
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
-        history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        history.append(
+            block,
+            &entry.payload,
+            header_hash,
+            &checkpoints,
+            new_view.clone(),
+            status.durable_index,
+        )?;
         if signing_point.is_some() {
             let (height, digest) = (entry.index, self.ledger.compute_state_digest());
             self.account_check

@@ -257,7 +257,7 @@ impl Model {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
             self.epoch_starts_ms.resize(epoch.into(), get_unix_ms(time_ms));
         }
-        self.history.append(block, header.compute_hash(), &[], Some(view), 0).unwrap();
+        self.history.append(block, &[], header.compute_hash(), &[], Some(view), 0).unwrap();
         self.event_count = 0;
     }
 

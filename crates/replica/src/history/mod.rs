@@ -5,6 +5,7 @@
 
 mod block;
 mod block_files;
+mod digests;
 mod event_path;
 mod files;
 mod index_recovery;
@@ -39,6 +40,7 @@ use zledger_types::{
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
+use self::digests::BlockDigests;
 pub(crate) use self::files::{
     FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
@@ -84,6 +86,7 @@ pub(crate) struct History {
     pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
+    digests: BlockDigests,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
     /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
@@ -114,6 +117,7 @@ impl History {
             preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
+            digests: BlockDigests::default(),
             height: view.height.into(),
             view: Mutex::new(Arc::new(view)),
             state_root: Mutex::default(),
@@ -161,10 +165,11 @@ impl History {
     }
 
     /// Appends the next block, atomically with `new_view` if the block changes the view. Blocks
-    /// above `durable_height` stay cached.
+    /// above `durable_height` stay cached. `payload` is that of the block's log entry.
     pub fn append(
         &self,
         block: ExecutedBlock,
+        payload: &[u8],
         header_hash: Hash,
         checkpoints: &[Arc<Checkpoint>],
         new_view: Option<Arc<RegionView>>,
@@ -178,7 +183,9 @@ impl History {
         if version.is_some_and(|version| version >= ProtocolVersion::V4) {
             self.files.blocks.start_compact_layout()?;
         }
-        self.files.blocks.append(&block.record.encode(), header_hash)?;
+        let record = block.record.encode();
+        self.files.blocks.append(&record, header_hash)?;
+        self.digests.record_block(block.height(), block.get_weight(), payload, &record);
         self.insert_keys(&block);
         self.append_resolutions(&block)?;
         self.append_received_outcomes(&block)?;

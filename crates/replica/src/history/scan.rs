@@ -49,7 +49,10 @@ impl History {
         drop(cache);
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
-        self.decode_entries(&self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?)
+        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
+        self.decode_and_verify(&entries, |entry, record| {
+            self.digests.matches_block(entry.index, &entry.payload, record)
+        })
     }
 
     /// Verifies consecutive executed `entries`, at least one, for a caller that will execute them
@@ -68,14 +71,27 @@ impl History {
 
     /// Returns the verified blocks of consecutive executed `entries`, at least one.
     pub(super) fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
+        self.decode_and_verify(entries, |_, _| false)
+    }
+
+    /// Hashes the events of each entry, unless it `is_verified` with its encoded record.
+    fn decode_and_verify(
+        &self,
+        entries: &[Entry],
+        is_verified: impl Fn(&Entry, &[u8]) -> bool,
+    ) -> io::Result<Vec<Arc<ExecutedBlock>>> {
         let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
         let blocks =
-            pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
+            pairs.clone().map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
         let blocks = blocks.collect::<io::Result<Vec<_>>>()?;
         self.verify_headers(&blocks)?;
-        blocks.iter().try_for_each(|block| block.get_tree().map(drop))?;
+        for (block, (entry, record)) in blocks.iter().zip(pairs) {
+            if !is_verified(entry, record) {
+                block.get_tree()?;
+            }
+        }
         Ok(blocks)
     }
 

@@ -41,7 +41,7 @@ fn cache_counts_each_currency_of_a_recorded_head() {
         let Execution { header, header_hash, results, tree, .. } =
             ledger.execute(&block, &mut files).unwrap();
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
-        history.append(block, header_hash, &[], None, height).unwrap();
+        history.append(block, &[], header_hash, &[], None, height).unwrap();
     }
     let cached_count = Arc::strong_count(&head) - 1;
     assert!((1..=MAX_CACHE_WEIGHT / currency_count).contains(&cached_count), "{cached_count}");

@@ -63,7 +63,7 @@ impl TestRegion {
         let execution = self.ledger.execute(&block, &mut self.history.files.clone()).unwrap();
         let record = BlockRecord::new(execution.header, execution.results, &execution.tree);
         let (block, view) = (ExecutedBlock::new(block, record, None), self.ledger.get_view());
-        self.history.append(block, execution.header_hash, &[], Some(view.into()), 0).unwrap();
+        self.history.append(block, &[], execution.header_hash, &[], Some(view.into()), 0).unwrap();
         execution.signing_point.map(|signing_point| signing_point.head)
     }
 
