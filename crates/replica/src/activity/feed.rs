@@ -45,7 +45,7 @@ impl ActivityReader<'_> {
     ) -> io::Result<Option<FeedPage>> {
         let page = FeedPage::default();
         let mut builder = PageBuilder { page, after_sequence, limit, sequence: 0 };
-        let (mut holds, mut first_index, mut weight) = (HoldFinder::new(Some(bank)), 0, 0);
+        let (mut holds, mut first_index, mut weight) = (HoldFinder::with_outbox(Some(bank)), 0, 0);
         while !builder.page.has_more {
             let known_count = builder.sequence.max(after_sequence);
             let segment =

@@ -1,8 +1,8 @@
 //! Finds the transfers of a release, whose event has only their sequence numbers.
 //!
 //! The outbox discards resolved channel batches, so the transfers come from the blocks that held
-//! them. Nearly all holds are resolved in order, so one segment's holds serve many releases. Only
-//! the indexer, which every reader waits for after a drain, tries the outbox first.
+//! them. Nearly all holds are resolved in order, so one segment's holds serve many releases. The
+//! indexer and the feed, which a bank waits for after a drain, try the outbox first.
 
 use std::io;
 use std::ops::Range;
@@ -40,11 +40,11 @@ impl HoldFinder {
         Self { bank, windows: Default::default() }
     }
 
-    /// Returns a finder of all banks' holds that takes those of a backlog from the outbox.
-    pub fn with_outbox() -> Self {
+    /// Returns a finder that takes the holds of a backlog from the outbox.
+    pub fn with_outbox(bank: Option<BankId>) -> Self {
         let create_window =
             |_| Window { outbox: Some(OutboxCursor::default()), ..Window::default() };
-        Self { bank: None, windows: std::array::from_fn(create_window) }
+        Self { bank, windows: std::array::from_fn(create_window) }
     }
 
     /// Calls `visit` with each selected transfer of `release`.
@@ -60,7 +60,7 @@ impl HoldFinder {
                 return Err(create_missing_hold_error(release, start));
             };
             if !window.sequences.contains(&start)
-                && !window.load_from_outbox(reader, release, start)
+                && !window.load_from_outbox(reader, self.bank, release, start)
             {
                 window.load(reader, self.bank, release, start)?;
             }
@@ -77,6 +77,7 @@ impl Window {
     fn load_from_outbox(
         &mut self,
         reader: &ActivityReader<'_>,
+        bank: Option<BankId>,
         release: &Release,
         sequence: u64,
     ) -> bool {
@@ -92,7 +93,10 @@ impl Window {
             self.segment = 0;
         }
         self.sequences = holds.first_sequence..holds.first_sequence + holds.transfers.len() as u64;
-        self.holds = self.sequences.clone().zip(holds.transfers).collect();
+        let is_selected =
+            |hold: &(u64, Transfer)| bank.is_none_or(|bank| bank == hold.1.debit_account.bank());
+        self.holds.clear();
+        self.holds.extend(self.sequences.clone().zip(holds.transfers).filter(is_selected));
         true
     }
 

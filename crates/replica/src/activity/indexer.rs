@@ -43,7 +43,7 @@ impl ActivityIndex {
         let mut slot = self.indexer.lock();
         // After a failure, the next step starts again from the last boundary.
         let mut indexer = slot.take().unwrap_or_else(|| {
-            Indexer::new(self.get_version().last_boundary.clone(), HoldFinder::with_outbox())
+            Indexer::new(self.get_version().last_boundary.clone(), HoldFinder::with_outbox(None))
         });
         let (mut reader, mut weight) = (ActivityReader::new(history), 0);
         // In a drain only readers of feeds and statements get here, and they need no search keys.

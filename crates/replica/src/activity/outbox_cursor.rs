@@ -1,18 +1,25 @@
 //! Reads a backlog's holds from the outbox, which costs a fraction of verifying their blocks.
 
+use std::collections::VecDeque;
 use std::io;
 
+use bytes::Bytes;
 use zledger_types::encoding::Format;
 use zledger_types::{HoldBatch, RegionId, Stream};
 
 use super::reader::find_first;
 use crate::history::{Files, HashedFile};
 
+/// Consecutive channel batches share one read, of about 60 kB, and one range proof.
+const READ_AHEAD_COUNT: u64 = 8;
+
 /// A position in the outbox of one channel.
 #[derive(Default)]
 pub(super) struct OutboxCursor {
     /// The index and the first sequence number of the channel batch after the last one read.
     next: Option<(u64, u64)>,
+    /// The verified records from the index in `next` on.
+    records: VecDeque<Bytes>,
     /// Holds below this were passed or discarded, so they are not searched for.
     min_sequence: u64,
 }
@@ -31,12 +38,18 @@ impl OutboxCursor {
         let index = match self.next {
             Some((index, first_sequence)) if first_sequence == sequence => index,
             _ => {
+                self.records.clear();
                 let is_reached = |index| Ok(get_end(&read_batch(file, index)?) > sequence);
                 find_first(file.records.get_first_index()..file.records.len(), is_reached).ok()?
             }
         };
-        (index < file.records.len()).then_some(())?;
-        let holds = read_batch(file, index).ok()?;
+        if self.records.is_empty() {
+            let indexes = index..file.records.len().min(index + READ_AHEAD_COUNT);
+            (!indexes.is_empty()).then_some(())?;
+            self.records = file.read_verified_range(indexes).ok()?.into();
+        }
+        self.next = None;
+        let holds = HoldBatch::decode(&self.records.pop_front()?).ok()?;
         (self.next, self.min_sequence) = (Some((index + 1, get_end(&holds))), holds.first_sequence);
         (holds.first_sequence..get_end(&holds)).contains(&sequence).then_some(holds)
     }
