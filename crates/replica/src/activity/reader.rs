@@ -45,16 +45,16 @@ impl<'a> ActivityReader<'a> {
     }
 
     /// Advances the index until its last boundary `is_sufficient` or it reaches the executed
-    /// height. Returns `None` if the time `has_expired` before that. Each step after the first is
-    /// passed to `run_at_low_priority`, because a drain leaves seconds of work.
+    /// height. Returns `None` if the time `has_expired` before that. Each step is passed to
+    /// `run_step`, which can lower its priority, because a drain leaves seconds of work.
     pub fn catch_up(
         history: &'a History,
         is_sufficient: impl Fn(&Boundary) -> bool,
         has_expired: impl Fn() -> bool,
-        run_at_low_priority: impl Fn(IndexStep<'_>) -> io::Result<bool>,
+        mut run_step: impl FnMut(IndexStep<'_>) -> io::Result<bool>,
     ) -> io::Result<Option<Self>> {
-        let (height, mut is_current, mut is_first_step) = (history.get_height(), false, true);
-        let run_step = || Ok(history.files.activity.index_blocks(history, height)?.is_current);
+        let (height, mut is_current) = (history.get_height(), false);
+        let step = || Ok(history.files.activity.index_blocks(history, height)?.is_current);
         loop {
             let reader = Self::new(history);
             if is_current || is_sufficient(&reader.version.last_boundary) {
@@ -64,10 +64,7 @@ impl<'a> ActivityReader<'a> {
             if has_expired() {
                 return Ok(None);
             }
-            is_current = match std::mem::take(&mut is_first_step) {
-                true => run_step()?,
-                false => run_at_low_priority(&run_step)?,
-            };
+            is_current = run_step(&step)?;
         }
     }
 

@@ -26,11 +26,12 @@ impl<P: Ports> Service<P> {
     ) -> Result<FeedPage, ServiceError> {
         self.wait_until_current().await?;
         let last_sequence = after_sequence.saturating_add(limit as u64);
+        let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
         let page = self.read_activity(
+            is_large,
             |boundary| boundary.get_entry_count(bank) > last_sequence,
             |reader| {
                 let read = || reader.read_feed(bank, after_sequence, limit);
-                let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
                 if is_large { self.ports.run_at_low_priority(read) } else { read() }
             },
         )?;
@@ -54,6 +55,7 @@ impl<P: Ports> Service<P> {
         let epoch = self.get_administration().time_epoch;
         let end = query.to_ms.map(|unix_ms| LedgerTime { epoch, unix_ms }.pack());
         let cursor = self.read_activity(
+            false,
             |boundary| end.is_some_and(|end| boundary.time_ms >= end),
             |reader| reader.open_statement(query, account.currency),
         )?;
@@ -95,6 +97,7 @@ impl<P: Ports> Service<P> {
         let last_height = cursor.last_height;
         let run_workers = |work: &(dyn Fn() + Sync)| self.ports.run_workers(work);
         let page = self.read_activity(
+            limit > MAX_FOREGROUND_ITEM_COUNT,
             |boundary| boundary.height >= last_height,
             |reader| reader.read_statement(cursor, limit, run_workers),
         )?;
@@ -112,18 +115,24 @@ impl<P: Ports> Service<P> {
             .map_err(|error| ServiceError::Unavailable(format!("cannot start a thread: {error}")))
     }
 
-    /// Runs `work` once the index is current, or has a boundary that `is_sufficient`.
+    /// Runs `work` once the index is current, or has a boundary that `is_sufficient`. The index
+    /// advances at low priority, except for the first step unless the read `is_large`.
     fn read_activity<T>(
         &self,
+        is_large: bool,
         is_sufficient: impl Fn(&Boundary) -> bool,
         work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
+        let mut is_foreground = !is_large;
         self.read_index(|has_expired| {
             let reader = ActivityReader::catch_up(
                 &self.context.history,
                 is_sufficient,
                 has_expired,
-                |step| self.ports.run_at_low_priority(step),
+                |step| match std::mem::take(&mut is_foreground) {
+                    true => step(),
+                    false => self.ports.run_at_low_priority(step),
+                },
             )?;
             reader.as_ref().map(work).transpose()
         })
