@@ -116,6 +116,17 @@ impl BlockResults {
         None
     }
 
+    /// Returns the index of each command's first event, and then the number of events of `block`.
+    pub fn list_command_starts(&self, block: &Block) -> Vec<u32> {
+        let mut index = block.requests.len() as u32;
+        let mut starts = vec![index];
+        for pair in block.commands.iter().zip(&self.commands) {
+            visit_command_events(pair, &mut |_| index += 1);
+            starts.push(index);
+        }
+        starts
+    }
+
     /// Hashes the events of `block`.
     pub fn build_tree(&self, block: &Block) -> MemoryTree {
         MemoryTree::from_leaves(self.list_leaves(block, 0..u32::MAX))
@@ -123,10 +134,21 @@ impl BlockResults {
 
     /// Returns the leaves of those events at `indexes` that `block` has.
     pub fn list_leaves(&self, block: &Block, indexes: Range<u32>) -> Vec<Hash> {
+        self.list_leaves_from(block, 0, indexes)
+    }
+
+    /// Like [`Self::list_leaves`], for consecutive requests and commands of a larger block, in which
+    /// their first event has `first_index`.
+    pub fn list_leaves_from(
+        &self,
+        block: &Block,
+        first_index: u32,
+        indexes: Range<u32>,
+    ) -> Vec<Hash> {
         let weight = block.commands.iter().map(Command::get_weight).sum::<usize>();
         let mut hasher =
             EventHasher::with_capacity(indexes.len().min(block.requests.len() + weight));
-        self.visit_parts(block, indexes, |part| match part {
+        self.visit_parts(block, first_index, indexes, |part| match part {
             Part::Event(event) => hasher.push_event(&event),
             Part::Run(batch, _, offsets) => hasher.push_shared_leaf(&batch, offsets.len()),
         });
@@ -140,8 +162,18 @@ impl BlockResults {
         block: &'a Block,
         indexes: Range<u32>,
     ) -> Vec<Event<'a>> {
+        self.list_proven_events_from(block, 0, indexes)
+    }
+
+    /// Like [`Self::list_proven_events`], with the `first_index` of [`Self::list_leaves_from`].
+    pub fn list_proven_events_from<'a>(
+        &'a self,
+        block: &'a Block,
+        first_index: u32,
+        indexes: Range<u32>,
+    ) -> Vec<Event<'a>> {
         let mut events = Vec::new();
-        self.visit_parts(block, indexes, |part| match part {
+        self.visit_parts(block, first_index, indexes, |part| match part {
             Part::Event(event) => events.push(event),
             Part::Run(batch, holds, offsets) => events.extend(batch.prove_run(holds, offsets)),
         });
@@ -151,13 +183,14 @@ impl BlockResults {
     fn visit_parts<'a>(
         &'a self,
         block: &'a Block,
+        first_index: u32,
         indexes: Range<u32>,
         mut visit: impl FnMut(Part<'a>),
     ) {
         let requests = block.requests.iter().zip(&self.outcomes);
-        let mut index = requests.len() as u32;
-        for (request, &outcome) in requests.take(indexes.end as usize).skip(indexes.start as usize)
-        {
+        let mut index = first_index + requests.len() as u32;
+        let [start, end] = [indexes.start, indexes.end].map(|it| it.saturating_sub(first_index));
+        for (request, &outcome) in requests.take(end as usize).skip(start as usize) {
             visit(Part::Event(create_request_event(request, outcome)));
         }
         for pair in block.commands.iter().zip(&self.commands) {

@@ -57,6 +57,13 @@ pub(crate) fn create_rewritten_block_error(height: u64, cause: impl Display) -> 
     create_quarantine_error(QuarantineKind::RewrittenBlock, cause)
 }
 
+pub(super) fn describe_invalid_root(height: u64) -> String {
+    format!(
+        "block {height} has a batch of holds whose transfer root is not that of its transfers, so \
+         its decisions cannot be proven"
+    )
+}
+
 #[derive(Debug)]
 pub(crate) struct ExecutedBlock {
     pub block: Block,
@@ -150,7 +157,7 @@ impl ExecutedBlock {
             && compute_event_leaves(&events, indexes.start)
                 != Ok(self.record.results.list_leaves(&self.block, indexes))
         {
-            return Err(io::Error::other(self.describe_invalid_root()));
+            return Err(io::Error::other(describe_invalid_root(self.height())));
         }
         Ok(events)
     }
@@ -158,16 +165,8 @@ impl ExecutedBlock {
     /// Logs an error if a leader has stored a root that is not that of its batch's transfers.
     pub fn report_invalid_roots(&self) {
         if self.list_packed_holds().any(|packed| !packed.has_valid_root()) {
-            tracing::error!("{}", self.describe_invalid_root());
+            tracing::error!("{}", describe_invalid_root(self.height()));
         }
-    }
-
-    fn describe_invalid_root(&self) -> String {
-        format!(
-            "block {} has a batch of holds whose transfer root is not that of its transfers, so \
-             its decisions cannot be proven",
-            self.height()
-        )
     }
 
     fn may_share_leaves(&self, indexes: &Range<u32>) -> bool {

@@ -25,7 +25,7 @@ const MAX_CHAINED_BYTES: usize = 512;
 /// Replaces the tag of a record that lacks `previous`.
 const CHAINED_TAG: u8 = 0;
 /// The tag and the version of an encoding.
-const PREFIX_SIZE: usize = 2;
+pub(super) const PREFIX_SIZE: usize = 2;
 
 /// Block `height` has index `height - 1`. Clones share the files.
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use zledger_types::Hash;
 use super::ExecutedBlock;
 
 const SUBTREE_LEVEL: u8 = 7;
-const SUBTREE_SIZE: u64 = 1 << SUBTREE_LEVEL;
+pub(super) const SUBTREE_SIZE: u64 = 1 << SUBTREE_LEVEL;
 /// The number of events that one path hashes at most.
 pub(super) const MAX_HASHED_EVENT_COUNT: u64 = 2 * SUBTREE_SIZE;
 

@@ -7,11 +7,13 @@ mod block;
 mod block_files;
 mod digests;
 mod event_path;
+mod event_source;
 mod files;
 mod index_recovery;
 mod key_hasher;
 mod key_probe;
 mod outcomes;
+mod outline;
 mod payments;
 mod preparer;
 mod reader;
@@ -29,8 +31,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use zledger_consensus::LogSource;
+use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
@@ -41,11 +44,13 @@ use zledger_types::{
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 use self::digests::BlockDigests;
+pub(crate) use self::event_source::EventSource;
 pub(crate) use self::files::{
     FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::key_hasher::KeyHasher;
+use self::outline::OutlineCache;
 use self::payments::FoundingBanks;
 use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
@@ -87,6 +92,7 @@ pub(crate) struct History {
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     digests: BlockDigests,
+    outlines: OutlineCache,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
     /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
@@ -118,6 +124,7 @@ impl History {
             cache: Mutex::default(),
             max_cache_weight,
             digests: BlockDigests::default(),
+            outlines: OutlineCache::default(),
             height: view.height.into(),
             view: Mutex::new(Arc::new(view)),
             state_root: Mutex::default(),
@@ -222,9 +229,32 @@ impl History {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }
-        let entry = &self.log.read_entries(height, height + 1, 0)?[0];
-        let block =
-            Arc::new(ExecutedBlock::decode(entry, &self.files.blocks.records.read(height - 1)?)?);
+        let (entry, record) = self.read_stored_block(height)?;
+        self.decode_stored_block(&entry, &record)
+    }
+
+    /// Like [`Self::read_block_unhashed`], but returns `None` for a large stored block, whose outline
+    /// it caches instead.
+    fn read_block_or_outline(&self, height: u64) -> io::Result<Option<Arc<ExecutedBlock>>> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Ok(Some(block));
+        }
+        if self.has_outline(height) {
+            return Ok(None);
+        }
+        let (entry, record) = self.read_stored_block(height)?;
+        let has_outline = self.add_outline(height, &entry.payload, &record)?;
+        (!has_outline).then(|| self.decode_stored_block(&entry, &record)).transpose()
+    }
+
+    /// Returns the log entry and the encoded record.
+    fn read_stored_block(&self, height: u64) -> io::Result<(Entry, Bytes)> {
+        let entry = self.log.read_entries(height, height + 1, 0)?.swap_remove(0);
+        Ok((entry, self.files.blocks.records.read(height - 1)?))
+    }
+
+    fn decode_stored_block(&self, entry: &Entry, record: &[u8]) -> io::Result<Arc<ExecutedBlock>> {
+        let block = Arc::new(ExecutedBlock::decode(entry, record)?);
         self.verify_headers(std::slice::from_ref(&block))?;
         Ok(block)
     }

@@ -138,7 +138,7 @@ impl HistoryReader<'_> {
         records: &mut PaymentRecords,
     ) -> io::Result<()> {
         if let Entry::Vacant(entry) = records.block_times_ms.entry(position.height) {
-            entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
+            entry.insert(get_unix_ms(self.read_event(position)?.get_header().time_ms));
         }
         Ok(())
     }
@@ -173,7 +173,7 @@ impl HistoryReader<'_> {
         event: &Event<'_>,
     ) -> io::Result<Option<TransferRecord>> {
         let status = self.get_status(event)?;
-        let time_ms = self.read_block(position)?.record.header.time_ms;
+        let time_ms = self.read_event(position)?.get_header().time_ms;
         Ok(event.get_transfer().map(|it| TransferRecord {
             transfer: it.clone(),
             status,
@@ -207,8 +207,8 @@ impl HistoryReader<'_> {
         bank: BankId,
         key: PaymentKey,
     ) -> io::Result<Option<Event<'static>>> {
-        let block = self.read_block(position)?;
-        let event = block.get_event(position.index)?;
+        let source = self.read_event(position)?;
+        let event = source.get_event(position.index)?;
         let has_key = self.history.list_payment_keys(&event).contains(&(bank, key));
         Ok(has_key.then(|| event.into_owned()))
     }

@@ -1,22 +1,29 @@
 //! Lookups and proofs over the history.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{prove_inclusion, prove_range};
+use zledger_storage::check_may_wait;
 use zledger_types::service::{Status, TransferRecord};
 use zledger_types::view::RegionView;
 use zledger_types::{
     CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT,
-    Outcome, Position, Reason, RegionId, RequestKey, Transfer,
+    Outcome, Position, Reason, Receipt, RegionId, RequestKey, Signer, Transfer,
 };
 
+use super::outline::Excerpt;
 use super::resolutions::{Resolution, ResolutionKind};
-use super::{ExecutedBlock, History, unpack_position};
+use super::{EventSource, ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
 const RECENT_BLOCK_COUNT: usize = 8;
+/// The same for excerpts. A reader that must not wait decodes no more than these.
+const RECENT_EXCERPT_COUNT: usize = 8;
+/// After this many recent excerpts of one block, a reader that may load blocks loads that one.
+const MAX_EXCERPTS_PER_BLOCK: usize = 4;
 
 /// The part that this region has in a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,28 +51,31 @@ impl Side {
 /// An old block that one request has read from disk.
 #[derive(Clone)]
 pub(crate) struct LoadedBlock {
-    block: Arc<ExecutedBlock>,
-    /// The index of an event that matches the header.
-    verified_index: u32,
+    /// The event that it was loaded for.
+    position: Position,
+    /// Its event at `position` matches the header. `None` if only its outline was loaded.
+    block: Option<Arc<ExecutedBlock>>,
 }
 
 impl LoadedBlock {
-    /// Loads the block of `position`, and verifies that event. A block that is already among
-    /// `loaded_blocks` is verified as a whole instead, so no block is loaded a third time.
+    /// Loads the outline of the block of `position`, or else the block, and verifies that event. A
+    /// block that is already among `loaded_blocks` is verified as a whole instead, so no block is
+    /// loaded a third time.
     pub fn load(history: &History, position: Position, loaded_blocks: &[Self]) -> io::Result<Self> {
-        if let Some(loaded) =
-            loaded_blocks.iter().find(|block| block.block.height() == position.height)
-        {
-            loaded.block.get_tree()?;
-            return Ok(loaded.clone());
-        }
-        let block = history.read_block_unhashed(position.height)?;
-        block.prove_event(position.index)?;
-        Ok(Self { block, verified_index: position.index })
+        let block = match loaded_blocks.iter().rfind(|it| it.position.height == position.height) {
+            Some(Self { block: Some(block), .. }) => Some(block.get_tree().map(|_| block.clone())?),
+            Some(_) => Some(history.read_block(position.height)?),
+            None => history.read_block_or_outline(position.height)?,
+        };
+        block.as_ref().map(|block| block.prove_event(position.index)).transpose()?;
+        Ok(Self { position, block })
     }
 
-    fn is_verified_at(&self, Position { height, index }: Position) -> bool {
-        self.block.height() == height && (index == self.verified_index || self.block.has_tree())
+    /// Returns the block if its event at `position` is verified.
+    fn get_verified_block(&self, position: Position) -> Option<&Arc<ExecutedBlock>> {
+        self.block.as_ref().filter(|block| {
+            block.height() == position.height && (position == self.position || block.has_tree())
+        })
     }
 }
 
@@ -75,6 +85,7 @@ pub(crate) struct HistoryReader<'a> {
     pub(super) view: Arc<RegionView>,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
+    recent_excerpts: Vec<Arc<Excerpt>>,
     resolution_hints: [u64; MAX_REGION_COUNT],
     /// If present, the only blocks that may be read besides the cached ones.
     loaded_blocks: Option<&'a [LoadedBlock]>,
@@ -91,6 +102,7 @@ impl<'a> HistoryReader<'a> {
             view,
             height,
             recent_blocks: Vec::new(),
+            recent_excerpts: Vec::new(),
             resolution_hints: Default::default(),
             loaded_blocks: None,
             missing_position: None,
@@ -130,8 +142,77 @@ impl<'a> HistoryReader<'a> {
         height <= self.view.height && !self.view.administration.readmissions.is_lost_height(height)
     }
 
-    /// Returns the block for reading the event at `position`.
-    pub fn read_block(&mut self, position: Position) -> io::Result<Arc<ExecutedBlock>> {
+    /// Returns what has the event at `position`. Of a large old block it reads only an excerpt.
+    pub fn read_event(&mut self, position: Position) -> io::Result<EventSource> {
+        match self.read_excerpt(position)? {
+            Some(excerpt) => Ok(EventSource::Excerpt(excerpt)),
+            None => self.read_block(position).map(EventSource::Block),
+        }
+    }
+
+    /// Creates a receipt for each of `ranges` in the block of `position`.
+    pub fn create_receipts(
+        &mut self,
+        position: Position,
+        ranges: &[Range<u32>],
+        signer: &Signer,
+    ) -> io::Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        for range in ranges.iter().take_while(|range| range.len() == 1) {
+            let Some(excerpt) = self.read_excerpt(Position { index: range.start, ..position })?
+            else {
+                break;
+            };
+            let (event, proof) = excerpt.prove_event(range.start)?;
+            let (header, signature) = (*excerpt.get_header(), excerpt.sign_header(signer));
+            let (first_index, events) = (range.start, vec![event]);
+            receipts.push(Receipt { header, proof, signature, first_index, events });
+        }
+        let remaining = &ranges[receipts.len()..];
+        if !remaining.is_empty() {
+            receipts.extend(self.read_block(position)?.create_receipts(remaining, signer)?);
+        }
+        Ok(receipts)
+    }
+
+    /// Returns `None` if the event at `position` must be read from its whole block.
+    fn read_excerpt(&mut self, position: Position) -> io::Result<Option<Arc<Excerpt>>> {
+        let (history, Position { height, index }) = (self.history, position);
+        let mut of_block =
+            self.recent_excerpts.iter().filter(|it| it.get_header().height == height);
+        let excerpt_count = of_block.clone().count();
+        if let Some(excerpt) = of_block.find(|excerpt| excerpt.contains_event(index)) {
+            return Ok(Some(excerpt.clone()));
+        }
+        if self.recent_blocks.iter().any(|block| block.height() == height) {
+            return Ok(None);
+        }
+        if let Some(block) = history.get_cached_block(height) {
+            push_recent(&mut self.recent_blocks, block, RECENT_BLOCK_COUNT);
+            return Ok(None);
+        }
+        if self.loaded_blocks.is_none() {
+            if excerpt_count >= MAX_EXCERPTS_PER_BLOCK || (self.is_cancelled)() {
+                return Ok(None);
+            }
+            if let Some(block) = history.read_block_or_outline(height)? {
+                block.get_tree()?;
+                push_recent(&mut self.recent_blocks, block, RECENT_BLOCK_COUNT);
+                return Ok(None);
+            }
+        }
+        if self.recent_excerpts.len() == RECENT_EXCERPT_COUNT {
+            check_may_wait()?;
+        }
+        let Some(excerpt) = history.read_excerpt(height, index)?.map(Arc::new) else {
+            return Ok(None);
+        };
+        push_recent(&mut self.recent_excerpts, excerpt.clone(), RECENT_EXCERPT_COUNT);
+        Ok(Some(excerpt))
+    }
+
+    /// Returns the whole block for reading the event at `position`.
+    fn read_block(&mut self, position: Position) -> io::Result<Arc<ExecutedBlock>> {
         let height = position.height;
         if let Some(block) = self.recent_blocks.iter().rfind(|block| block.height() == height) {
             return Ok(block.clone());
@@ -141,17 +222,14 @@ impl<'a> HistoryReader<'a> {
             None => self.history.read_block(height)?,
             Some(blocks) => {
                 let Some(block) = self.history.get_cached_block(height) else {
-                    let loaded = blocks.iter().find(|block| block.is_verified_at(position));
+                    let loaded = blocks.iter().find_map(|block| block.get_verified_block(position));
                     self.missing_position = loaded.is_none().then_some(position);
-                    return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.block.clone());
+                    return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.clone());
                 };
                 block
             }
         };
-        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
-            self.recent_blocks.remove(0);
-        }
-        self.recent_blocks.push(block.clone());
+        push_recent(&mut self.recent_blocks, block.clone(), RECENT_BLOCK_COUNT);
         Ok(block)
     }
 
@@ -184,10 +262,10 @@ impl<'a> HistoryReader<'a> {
         candidates.retain(|(position, _)| position.height <= self.height);
         candidates.sort_unstable();
         for (position, key_index) in candidates {
-            let block = self.read_block(position)?;
-            let event = block.get_event(position.index)?;
+            let source = self.read_event(position)?;
+            let event = source.get_event(position.index)?;
             if Side::get_key(&event) == Some((side, keys[key_index])) {
-                on_match(key_index, position, block.record.header.time_ms, event);
+                on_match(key_index, position, source.get_header().time_ms, event);
             }
         }
         Ok(())
@@ -251,8 +329,8 @@ impl<'a> HistoryReader<'a> {
 
     /// Returns the time of the block that released the hold at `position`, if one did.
     pub fn find_release_time(&mut self, position: Position) -> io::Result<Option<u64>> {
-        let block = self.read_block(position)?;
-        let event = block.get_event(position.index)?;
+        let source = self.read_event(position)?;
+        let event = source.get_event(position.index)?;
         let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
             (&event, event.get_transfer())
         else {
@@ -260,7 +338,7 @@ impl<'a> HistoryReader<'a> {
         };
         match self.find_resolution(transfer, sequence)? {
             Some(Resolution { kind: ResolutionKind::Release, position }) => {
-                Ok(Some(self.read_block(position)?.record.header.time_ms))
+                Ok(Some(self.read_event(position)?.get_header().time_ms))
             }
             _ => Ok(None),
         }
@@ -278,7 +356,7 @@ impl<'a> HistoryReader<'a> {
                 self.locate_cancellation(transfer)?
             }
         };
-        match self.read_block(position)?.get_event(position.index)? {
+        match self.read_event(position)?.get_event(position.index)? {
             Event::Refund { reason, .. } | Event::Cancellation { reason, .. } => {
                 Ok(Status::Refunded(reason))
             }
@@ -398,12 +476,13 @@ impl<'a> HistoryReader<'a> {
     }
 
     fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
-        let (block, index) = (self.read_block(position)?, position.index);
+        let source = self.read_event(position)?;
+        let (event, event_path) = source.prove_event(position.index)?;
         Ok(EventProof {
-            event: block.list_verified_events(index..index + 1)?.remove(0),
-            index,
-            event_path: block.prove_event(index)?,
-            header: block.record.header,
+            event,
+            index: position.index,
+            event_path,
+            header: *source.get_header(),
             header_path: prove_inclusion(
                 &self.history.files.blocks.tree,
                 position.height - 1,
@@ -446,7 +525,7 @@ impl<'a> HistoryReader<'a> {
         let has_hold = |destination: RegionId, first: u64, count: u32| {
             destination.index() == peer && (first..first + u64::from(count)).contains(&sequence)
         };
-        let kind = match self.read_block(position)?.get_event(position.index)? {
+        let kind = match self.read_event(position)?.get_event(position.index)? {
             Event::Release { destination, first_sequence, count }
                 if has_hold(destination, first_sequence, count) =>
             {
@@ -466,4 +545,11 @@ impl<'a> HistoryReader<'a> {
         };
         Ok(Some(Resolution { position, kind }))
     }
+}
+
+fn push_recent<T>(items: &mut Vec<T>, item: T, max_count: usize) {
+    if items.len() == max_count {
+        items.remove(0);
+    }
+    items.push(item);
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use zledger_consensus::{Entry, LogSource};
 use zledger_merkle::{prove_range, verify_range};
+use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
 use super::{ExecutedBlock, History, create_rewritten_block_error};
@@ -98,11 +99,20 @@ impl History {
     /// Checks that the headers of consecutive `blocks`, at least one, lead to the root of the
     /// header tree, which is in memory.
     pub(super) fn verify_headers(&self, blocks: &[Arc<ExecutedBlock>]) -> io::Result<()> {
-        let (tree, first_index) = (&self.files.blocks.tree, blocks[0].height() - 1);
         let leaves = Vec::from_iter(blocks.iter().map(|block| block.record.header.compute_hash()));
+        self.verify_header_hashes(blocks[0].height(), &leaves)
+    }
+
+    /// Like [`Self::verify_headers`], for the hashes of the headers from `first_height` on.
+    pub(super) fn verify_header_hashes(
+        &self,
+        first_height: u64,
+        leaves: &[Hash],
+    ) -> io::Result<()> {
+        let (tree, first_index) = (&self.files.blocks.tree, first_height - 1);
         let (head, last_height) = (tree.head(), first_index + leaves.len() as u64);
         let proof = prove_range(tree, first_index..last_height, head.size)?;
-        verify_range(&leaves, first_index, &proof, &head).map_err(|_| {
+        verify_range(leaves, first_index, &proof, &head).map_err(|_| {
             let cause = format!("a header up to height {last_height} is not in the header tree");
             create_rewritten_block_error(first_index + 1, cause)
         })

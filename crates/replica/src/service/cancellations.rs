@@ -112,7 +112,7 @@ fn acknowledge(
             }
             ranges.push(run[0].0.index..run[run.len() - 1].0.index + 1);
         }
-        receipts.extend(reader.read_block(group[0].0)?.create_receipts(&ranges, signer)?);
+        receipts.extend(reader.create_receipts(group[0].0, &ranges, signer)?);
     }
     Ok(Acknowledgement { results, receipts, has_resends: false })
 }

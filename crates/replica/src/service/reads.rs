@@ -212,8 +212,11 @@ impl<P: Ports> Service<P> {
             for group in positions.chunk_by(|left, right| left.height == right.height) {
                 let runs = group.chunk_by(|left, right| left.index + 1 == right.index);
                 let ranges = runs.map(|run| run[0].index..run[0].index + run.len() as u32);
-                let block = reader.read_block(group[0])?;
-                receipts.extend(block.create_receipts(&Vec::from_iter(ranges), &signer)?);
+                receipts.extend(reader.create_receipts(
+                    group[0],
+                    &Vec::from_iter(ranges),
+                    &signer,
+                )?);
             }
             Ok(receipts)
         })

@@ -82,7 +82,7 @@ fn read_hold_times(history: &History, mut report: BankReport) -> io::Result<Bank
     for hold in holds {
         let key = hold.transfer.get_key();
         if let Some((position, _)) = reader.find_first_event(Side::Source, None, key)? {
-            hold.time_ms = get_unix_ms(reader.read_block(position)?.record.header.time_ms);
+            hold.time_ms = get_unix_ms(reader.read_event(position)?.get_header().time_ms);
         }
     }
     Ok(report)

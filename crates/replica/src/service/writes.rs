@@ -22,7 +22,7 @@ use zledger_types::{
 use super::Service;
 use super::write_monitor::WriteTimer;
 use crate::consensus_actor::{Submission, SubmitError, is_small};
-use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
+use crate::history::{EventSource, HistoryReader, LoadedBlock, Side};
 use crate::{ConsensusInput, Ports};
 
 /// What a write has learned about the log's records of its requests.
@@ -345,8 +345,8 @@ fn acknowledge_requests(
         // The event indexes of each of this block's receipts.
         let mut ranges: Vec<Range<u32>> = Vec::new();
         for &(position, request_index) in group {
-            let block = reader.read_block(position)?;
-            if is_conflict(&requests[request_index], &block, position.index)? {
+            let source = reader.read_event(position)?;
+            if is_conflict(&requests[request_index], &source, position.index)? {
                 continue;
             }
             let end = position.index + 1;
@@ -356,18 +356,18 @@ fn acknowledge_requests(
                 }
                 _ => ranges.push(position.index..end),
             }
-            let status = reader.get_status(&block.get_event(position.index)?)?;
+            let status = reader.get_status(&source.get_event(position.index)?)?;
             let receipt_index = receipts.len() + ranges.len() - 1;
             results[request_index] = RequestResult::Recorded { status, position, receipt_index };
         }
-        receipts.extend(reader.read_block(group[0].0)?.create_receipts(&ranges, signer)?);
+        receipts.extend(reader.create_receipts(group[0].0, &ranges, signer)?);
     }
     Ok(Acknowledgement { results, receipts, has_resends })
 }
 
-/// Returns whether the request at `index` of `block` has the key of `request`, but other content.
-fn is_conflict(request: &Request, block: &ExecutedBlock, index: u32) -> io::Result<bool> {
-    let recorded = block.block.requests.get(index as usize).ok_or_else(create_mismatch_error)?;
+/// Returns whether the request at `index` of `source` has the key of `request`, but other content.
+fn is_conflict(request: &Request, source: &EventSource, index: u32) -> io::Result<bool> {
+    let recorded = source.get_request(index).ok_or_else(create_mismatch_error)?;
     if request.is_resend_of(recorded) {
         return Ok(false);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::{io, mem};
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use zledger_consensus::{Entry, LogSource};
 
-use super::layout::{Catalog, Layout, Span};
+use super::layout::{Catalog, Layout, MAX_SPAN_SIZE, Span};
 use super::record::{Record, decode_record};
 use super::recovery::remove_segments_before;
 use super::sector::{PAYLOAD_SIZE, get_sector_index};
@@ -292,6 +293,34 @@ impl Location {
 }
 
 impl LogReader {
+    /// Returns `range` of the payload of the entry `index`, and reads only those sectors of a large
+    /// one. If the payload does not have `payload_size`, the result has other or fewer bytes.
+    pub fn read_payload_range(
+        &self,
+        index: u64,
+        payload_size: usize,
+        range: Range<usize>,
+    ) -> io::Result<Bytes> {
+        // A span above `MAX_SPAN_SIZE` has one entry, and ends with its payload.
+        if let Ok(mut location) = self.locate_entry(index)
+            && let Range { start, end } = location.span.bytes
+            && (MAX_SPAN_SIZE + 1..=end - start).contains(&(payload_size as u64))
+            && range.start <= range.end
+            && range.end <= payload_size
+        {
+            let payload_start = end - payload_size as u64;
+            location.span.bytes =
+                payload_start + range.start as u64..payload_start + range.end as u64;
+            match location.read_span() {
+                // The segment was removed meanwhile.
+                Err(_) if self.find_start_after(index).is_some() => {}
+                result => return result,
+            }
+        }
+        let payload = self.read_entries(index, index + 1, 0)?.swap_remove(0).payload;
+        Ok(payload.slice_ref(payload.get(range).unwrap_or_default()))
+    }
+
     fn read_local_entries(
         &self,
         first_index: u64,

@@ -24,7 +24,7 @@ impl<P: Ports> Service<P> {
                 }
             })?;
             let Some((request, outcome, position)) = found else { return Ok(None) };
-            let time_ms = reader.read_block(position)?.record.header.time_ms;
+            let time_ms = reader.read_event(position)?.get_header().time_ms;
             Ok(Some(AuditRecord { request, outcome, position, time_ms }))
         })
         .await
@@ -45,9 +45,9 @@ impl<P: Ports> Service<P> {
             if position.height > height || !reader.covers_height(height) {
                 return Ok(None);
             }
-            let block = reader.read_block(position)?;
+            let source = reader.read_event(position)?;
             let steps =
-                reader.prove_steps(&(position, block.get_event(position.index)?), height)?;
+                reader.prove_steps(&(position, source.get_event(position.index)?), height)?;
             let tree = &history.files.checkpoints.tree;
             let checkpoint_path = prove_inclusion(tree, number - 1, number)?;
             Ok(Some(PublishedProof {

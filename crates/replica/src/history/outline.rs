@@ -1,0 +1,337 @@
+//! Reads one event of a large stored block, without reading, decoding or hashing the others.
+//!
+//! The first read of such a block leaves an [`Outline`] in memory: the verified header, the upper
+//! levels of the events' tree, and the bytes that each subtree's events are derived from. A later
+//! read decodes only those bytes, as an [`Excerpt`], and compares the root of its events with that
+//! subtree's. The offsets are therefore only hints, and every served event leads to the header.
+//!
+//! Nothing here reports a rewritten block. It returns `None`, and the caller reads the whole block.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use zledger_merkle::{MemoryTree, compute_root, prove_inclusion};
+use zledger_state::BlockResults;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Block, BlockHeader, Event, Hash, ReplicaSignature, Request, Signer, compute_event_leaves,
+};
+
+use super::History;
+use super::block::describe_invalid_root;
+use super::block_files::PREFIX_SIZE;
+use super::event_path;
+
+const SUBTREE_SIZE: u32 = event_path::SUBTREE_SIZE as u32;
+/// A smaller payload has at most about as many transfers as an excerpt.
+const MIN_PAYLOAD_BYTES: usize = 8 << 10;
+/// A subtree takes about 120 bytes, so the outlines take 16 MB and cover up to 16 million events.
+const MAX_CACHE_WEIGHT: usize = 1 << 17;
+/// The fixed memory of an outline, in units of one subtree.
+const OUTLINE_WEIGHT: usize = 8;
+
+/// Consecutive requests or commands, and their results.
+#[derive(Default)]
+struct Items {
+    count: u32,
+    payload_bytes: Range<u32>,
+    record_bytes: Range<u32>,
+}
+
+/// The fewest items that have all events of one subtree.
+struct Subtree {
+    /// The index of the items' first event, which can precede the subtree.
+    first_index: u32,
+    requests: Items,
+    commands: Items,
+}
+
+pub(super) struct Outline {
+    header: BlockHeader,
+    payload_size: usize,
+    subtrees: Vec<Subtree>,
+    /// Its leaves are the roots of the subtrees, and its root is that in `header`.
+    upper_tree: MemoryTree,
+    /// Made on demand, and only once.
+    signature: OnceLock<ReplicaSignature>,
+}
+
+/// A decoded sequence. `offsets` has the start of each item, and the end of the last.
+struct Sequence<T> {
+    items: Vec<T>,
+    offsets: Vec<u32>,
+}
+
+/// Takes a sequence from `input`, which is a suffix of `total_size` bytes.
+fn take_sequence<T: DeserializeOwned>(input: &mut &[u8], total_size: usize) -> Option<Sequence<T>> {
+    let count = take_value::<usize>(input).filter(|&count| count <= input.len())?;
+    let (mut items, mut offsets) = (Vec::new(), Vec::new());
+    loop {
+        offsets.push(u32::try_from(total_size - input.len()).ok()?);
+        if items.len() == count {
+            return Some(Sequence { items, offsets });
+        }
+        items.push(take_value(input)?);
+    }
+}
+
+fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *input) = postcard::take_from_bytes(input).ok()?;
+    Some(value)
+}
+
+fn decode_items<T: DeserializeOwned>(
+    bytes: &[u8],
+    range: Range<u32>,
+    count: u32,
+) -> Option<Vec<T>> {
+    let mut input = bytes.get(range.start as usize..range.end as usize)?;
+    (0..count).map(|_| take_value(&mut input)).collect()
+}
+
+impl Items {
+    fn new(indexes: Range<usize>, payload_offsets: &[u32], record_offsets: &[u32]) -> Self {
+        Self {
+            count: indexes.len() as u32,
+            payload_bytes: payload_offsets[indexes.start]..payload_offsets[indexes.end],
+            record_bytes: record_offsets[indexes.start]..record_offsets[indexes.end],
+        }
+    }
+
+    /// Returns the items and their results. `payload` is the part from `payload_offset` on.
+    fn decode<Item: DeserializeOwned, ItemResult: DeserializeOwned>(
+        &self,
+        (payload, payload_offset): (&[u8], u32),
+        record: &[u8],
+    ) -> Option<(Vec<Item>, Vec<ItemResult>)> {
+        if self.count == 0 {
+            return Some((Vec::new(), Vec::new()));
+        }
+        let Range { start, end } = self.payload_bytes;
+        let items =
+            decode_items(payload, start - payload_offset..end - payload_offset, self.count)?;
+        Some((items, decode_items(record, self.record_bytes.clone(), self.count)?))
+    }
+}
+
+impl Outline {
+    /// Parses the encodings of a [`Block`] and of its [`BlockRecord`](super::BlockRecord). The caller
+    /// must verify the header.
+    fn parse(payload: &[u8], record: &[u8]) -> Option<Self> {
+        let input = &mut payload.get(PREFIX_SIZE..)?;
+        let (_time_ms, _is_signing_point): (u64, bool) = take_value(input)?;
+        let requests = take_sequence(input, payload.len())?;
+        let commands = take_sequence(input, payload.len())?;
+        let input = &mut record.get(PREFIX_SIZE..)?;
+        let header: BlockHeader = take_value(input)?;
+        let outcomes = take_sequence(input, record.len())?;
+        let command_results = take_sequence(input, record.len())?;
+        let mut roots: Vec<Hash> = take_value(input)?;
+        let block =
+            Block { requests: requests.items, commands: commands.items, ..Block::default() };
+        let results = BlockResults { outcomes: outcomes.items, commands: command_results.items };
+        let request_count = block.requests.len();
+        (results.outcomes.len() == request_count).then_some(())?;
+        (results.commands.len() == block.commands.len()).then_some(())?;
+        // The index of each command's first event, and the number of events.
+        let starts = results.list_command_starts(&block);
+        let event_count = starts[block.commands.len()];
+        (u64::from(event_count) == header.events.size).then_some(())?;
+        (roots.len() == (event_count / SUBTREE_SIZE) as usize).then_some(())?;
+        let last_leaves =
+            results.list_leaves(&block, event_count - event_count % SUBTREE_SIZE..event_count);
+        roots.extend((!last_leaves.is_empty()).then(|| compute_root(&last_leaves)));
+        let upper_tree = MemoryTree::from_leaves(roots);
+        (upper_tree.head().root == header.events.root).then_some(())?;
+        let create_subtree = |start: u32| {
+            let end = event_count.min(start + SUBTREE_SIZE);
+            let [first, last] = [start, end].map(|index| request_count.min(index as usize));
+            let first_command = starts[1..].partition_point(|&next| next <= start);
+            let end_command = starts.partition_point(|&index| index < end);
+            let command_indexes = first_command..end_command.max(first_command);
+            Subtree {
+                first_index: start.min(starts[first_command]),
+                requests: Items::new(first..last, &requests.offsets, &outcomes.offsets),
+                commands: Items::new(command_indexes, &commands.offsets, &command_results.offsets),
+            }
+        };
+        let subtrees =
+            (0..event_count).step_by(SUBTREE_SIZE as usize).map(create_subtree).collect();
+        let (payload_size, signature) = (payload.len(), OnceLock::new());
+        Some(Self { header, payload_size, subtrees, upper_tree, signature })
+    }
+
+    fn get_weight(&self) -> usize {
+        OUTLINE_WEIGHT + self.subtrees.len()
+    }
+}
+
+impl Subtree {
+    fn get_payload_bytes(&self) -> Range<u32> {
+        let first = if self.requests.count > 0 { &self.requests } else { &self.commands };
+        let last = if self.commands.count > 0 { &self.commands } else { &self.requests };
+        first.payload_bytes.start..last.payload_bytes.end
+    }
+}
+
+/// The outlines that were built last.
+#[derive(Default)]
+pub(super) struct OutlineCache(Mutex<Outlines>);
+
+#[derive(Default)]
+struct Outlines {
+    by_height: BTreeMap<u64, Arc<Outline>>,
+    /// In the order of insertion.
+    heights: VecDeque<u64>,
+    weight: usize,
+}
+
+impl OutlineCache {
+    fn get_outline(&self, height: u64) -> Option<Arc<Outline>> {
+        self.0.lock().by_height.get(&height).cloned()
+    }
+
+    fn insert_outline(&self, outline: Outline) {
+        let (outlines, height) = (&mut *self.0.lock(), outline.header.height);
+        if outlines.by_height.contains_key(&height) {
+            return;
+        }
+        outlines.weight += outline.get_weight();
+        outlines.by_height.insert(height, Arc::new(outline));
+        outlines.heights.push_back(height);
+        while outlines.weight > MAX_CACHE_WEIGHT
+            && let Some(oldest) = outlines.heights.pop_front()
+        {
+            outlines.weight -= outlines.by_height.remove(&oldest).map_or(0, |it| it.get_weight());
+        }
+    }
+}
+
+impl History {
+    pub(super) fn has_outline(&self, height: u64) -> bool {
+        self.outlines.get_outline(height).is_some()
+    }
+
+    /// Caches the outline of the block at `height`, whose log entry has `payload` and whose encoded
+    /// record is `record`. Returns `false` if the block is small or contradicts its header.
+    pub(super) fn add_outline(
+        &self,
+        height: u64,
+        payload: &[u8],
+        record: &[u8],
+    ) -> io::Result<bool> {
+        let outline = (payload.len() >= MIN_PAYLOAD_BYTES).then(|| Outline::parse(payload, record));
+        let Some(outline) = outline.flatten().filter(|it| it.header.height == height) else {
+            return Ok(false);
+        };
+        self.verify_header_hashes(height, &[outline.header.compute_hash()])?;
+        self.outlines.insert_outline(outline);
+        Ok(true)
+    }
+
+    /// Returns the verified subtree that has the event `index` of the block at `height`, unless the
+    /// block has no outline or contradicts it.
+    pub(super) fn read_excerpt(&self, height: u64, index: u32) -> io::Result<Option<Excerpt>> {
+        let Some(outline) = self.outlines.get_outline(height) else { return Ok(None) };
+        let subtree_index = index / SUBTREE_SIZE;
+        let Some(subtree) = outline.subtrees.get(subtree_index as usize) else { return Ok(None) };
+        let Range { start, end } = subtree.get_payload_bytes();
+        let range = start as usize..end as usize;
+        let payload = self.log.read_payload_range(height, outline.payload_size, range)?;
+        let record = self.files.blocks.records.read(height - 1)?;
+        Ok(Excerpt::decode(outline, subtree_index, (&payload, start), &record))
+    }
+}
+
+/// The verified events of one subtree.
+pub(crate) struct Excerpt {
+    outline: Arc<Outline>,
+    /// The verified events. The items can have further ones.
+    indexes: Range<u32>,
+    /// The index of the items' first event.
+    first_index: u32,
+    block: Block,
+    results: BlockResults,
+    tree: MemoryTree,
+}
+
+impl Excerpt {
+    fn decode(
+        outline: Arc<Outline>,
+        subtree_index: u32,
+        payload: (&[u8], u32),
+        record: &[u8],
+    ) -> Option<Self> {
+        let subtree = &outline.subtrees[subtree_index as usize];
+        let (requests, outcomes) = subtree.requests.decode(payload, record)?;
+        let (commands, command_results) = subtree.commands.decode(payload, record)?;
+        let block = Block { requests, commands, ..Block::default() };
+        let results = BlockResults { outcomes, commands: command_results };
+        let (start, first_index) = (subtree_index * SUBTREE_SIZE, subtree.first_index);
+        let indexes = start..(start + SUBTREE_SIZE).min(outline.header.events.size as u32);
+        let tree =
+            MemoryTree::from_leaves(results.list_leaves_from(&block, first_index, indexes.clone()));
+        let (head, root) = (tree.head(), outline.upper_tree.get_leaves()[subtree_index as usize]);
+        ((head.size, head.root) == (indexes.len() as u64, root)).then_some(Self {
+            outline,
+            indexes,
+            first_index,
+            block,
+            results,
+            tree,
+        })
+    }
+
+    pub fn get_header(&self) -> &BlockHeader {
+        &self.outline.header
+    }
+
+    pub fn contains_event(&self, index: u32) -> bool {
+        self.indexes.contains(&index)
+    }
+
+    pub fn get_request(&self, index: u32) -> Option<&Request> {
+        self.block.requests.get(self.get_offset(index)?)
+    }
+
+    pub fn get_event(&self, index: u32) -> io::Result<Event<'_>> {
+        let event = self.get_offset(index).and_then(|it| self.results.get_event(&self.block, it));
+        event.ok_or_else(|| self.create_index_error(index))
+    }
+
+    /// Returns the event at `index` in the form that evidence needs, and its audit path.
+    pub fn prove_event(&self, index: u32) -> io::Result<(Event<'static>, Vec<Hash>)> {
+        self.get_offset(index).ok_or_else(|| self.create_index_error(index))?;
+        let offset = index - self.indexes.start;
+        let mut events =
+            self.results.list_proven_events_from(&self.block, self.first_index, index..index + 1);
+        let leaf = self.tree.get_leaves()[offset as usize];
+        if compute_event_leaves(&events, index) != Ok(vec![leaf]) {
+            return Err(io::Error::other(describe_invalid_root(self.get_header().height)));
+        }
+        let upper_tree = &self.outline.upper_tree;
+        let Ok(mut path) = prove_inclusion(&self.tree, offset.into(), self.indexes.len() as u64);
+        let Ok(upper_path) =
+            prove_inclusion(upper_tree, (index / SUBTREE_SIZE).into(), upper_tree.head().size);
+        path.extend(upper_path);
+        Ok((events.remove(0).into_owned(), path))
+    }
+
+    pub fn sign_header(&self, signer: &Signer) -> ReplicaSignature {
+        *self.outline.signature.get_or_init(|| signer.sign(self.get_header().compute_hash()))
+    }
+
+    /// Returns the offset among the items' events of a verified event.
+    fn get_offset(&self, index: u32) -> Option<usize> {
+        self.contains_event(index).then(|| (index - self.first_index) as usize)
+    }
+
+    fn create_index_error(&self, index: u32) -> io::Error {
+        io::Error::other(format!("event {index} is outside the excerpt of {:?}", self.indexes))
+    }
+}
