@@ -63,8 +63,7 @@ impl History {
             }
         }
         let tree = get_tree(earlier.as_ref().map_or(checkpoint, |earlier| &earlier.checkpoint));
-        let is_before = |index| Ok(self.read_outcomes(destination, index)?.get_end() <= sequence);
-        let index = find_partition_point(0..tree.size, is_before)?;
+        let index = self.find_outcome_index(destination, sequence, tree.size)?;
         // The roots differ if the checkpoint has a fork of the destination's chain.
         if index == tree.size || compute_tree_head(&copy.tree, tree.size)? != tree {
             return Ok(None);
@@ -72,6 +71,21 @@ impl History {
         let channel_batch = self.read_outcomes(destination, index)?;
         let path = prove_inclusion(&copy.tree, index, tree.size)?;
         Ok(Some(OutcomeProof { channel_batch, index, path, earlier }))
+    }
+
+    /// Returns the index of the first of `size` outcome batches from `peer` that ends after
+    /// `sequence`, or else `size`. It verifies every probe only if the unverified ones mislead it.
+    fn find_outcome_index(&self, peer: RegionId, sequence: u64, size: u64) -> io::Result<u64> {
+        let records = &self.files.peers[peer.index()].received_outcomes.records;
+        let seems_before = |index| {
+            Ok(OutcomeBatch::decode(&records.read(index)?).is_ok_and(|it| it.get_end() <= sequence))
+        };
+        let index = find_partition_point(0..size, seems_before)?;
+        if index < size && self.read_outcomes(peer, index)?.get_sequences().contains(&sequence) {
+            return Ok(index);
+        }
+        let is_before = |index| Ok(self.read_outcomes(peer, index)?.get_end() <= sequence);
+        find_partition_point(0..size, is_before)
     }
 
     fn prove_checkpoint(&self, number: u64, size: u64) -> io::Result<EarlierCheckpoint> {
