@@ -1,5 +1,7 @@
 //! The bound of the block cache, and the verification of hold batches.
 
+mod stored_blocks;
+
 use std::sync::Arc;
 
 use zledger_merkle::hash_leaf;

@@ -331,3 +331,23 @@ fn real_files_serve_concurrent_reader_and_preallocator() {
     let (_, reader) = Log::open(disk, OPTIONS).unwrap();
     assert!(read_all(&reader).unwrap().into_iter().eq((1..=LAST_INDEX).map(create_sized_entry)));
 }
+
+#[test]
+fn payload_range_equals_that_part_of_the_entry() {
+    let ((_disk, mut writer, reader), mut model) = (create_log(), Model::default());
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut large_count = 0;
+    for _ in 0..500 {
+        model.append_randomly(&mut writer, rng);
+        writer.sync().unwrap();
+        for Entry { index, payload, .. } in model.entries.iter().rev().take(10) {
+            let start = rng.random_range(0..=payload.len());
+            for range in [start..payload.len(), start / 2..start, start..start] {
+                let actual = reader.read_payload_range(*index, payload.len(), range.clone());
+                assert_eq!(actual.unwrap(), payload[range]);
+            }
+            large_count += usize::from(payload.len() > 16 << 10);
+        }
+    }
+    assert!(large_count > 10, "{large_count}");
+}

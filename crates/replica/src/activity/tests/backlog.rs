@@ -49,3 +49,26 @@ fn scrub_compares_the_counts_from_the_outbox_with_the_blocks() {
     let error = model.verify_index().unwrap_err();
     assert!(error.to_string().contains("was not derived from the blocks"), "{error}");
 }
+
+#[test]
+fn feed_takes_the_released_holds_that_the_outbox_has() {
+    let model = create_drained_model(|hold| hold.reference = Some("outbox".into()));
+    let (reader, bank) = (model.create_reader(), BANKS[0]);
+    let mut actual = Vec::new();
+    loop {
+        let page = reader.read_feed(bank, actual.len() as u64, 700).unwrap().unwrap();
+        actual.extend(page.entries);
+        if !page.has_more {
+            break;
+        }
+    }
+    let expected = Vec::from_iter(model.entries.iter().filter(|it| it.account.bank() == bank));
+    assert_eq!(actual.len(), expected.len());
+    let mut outbox_count = 0;
+    for (actual, expected) in actual.into_iter().zip(expected) {
+        outbox_count += usize::from(actual != *expected);
+        assert!(actual == *expected || actual.reference == Some("outbox".into()));
+        assert_eq!(AccountEntry { reference: expected.reference.clone(), ..actual }, *expected);
+    }
+    assert!(outbox_count > 500, "{outbox_count}");
+}
