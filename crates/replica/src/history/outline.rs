@@ -18,7 +18,8 @@ use zledger_merkle::{MemoryTree, compute_root, prove_inclusion};
 use zledger_state::BlockResults;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, BlockHeader, Event, Hash, ReplicaSignature, Request, Signer, compute_event_leaves,
+    Block, BlockHeader, Command, Event, Hash, ReplicaSignature, Request, Signer,
+    compute_event_leaves,
 };
 
 use super::History;
@@ -33,13 +34,13 @@ const MIN_PAYLOAD_BYTES: usize = 8 << 10;
 const MAX_CACHE_WEIGHT: usize = 1 << 17;
 /// The fixed memory of an outline, in units of one subtree.
 const OUTLINE_WEIGHT: usize = 8;
+const COMMANDS_PER_WEIGHT: usize = 15;
 
 /// Consecutive requests or commands, and their results.
-#[derive(Default)]
 struct Items {
     count: u32,
     payload_bytes: Range<u32>,
-    record_bytes: Range<u32>,
+    record_offset: u32,
 }
 
 /// The fewest items that have all events of one subtree.
@@ -48,12 +49,22 @@ struct Subtree {
     first_index: u32,
     requests: Items,
     commands: Items,
+    /// The index of the first of `commands` in the block.
+    first_command_index: u32,
+}
+
+/// The location of one command in the payload.
+struct CommandLocation {
+    offset: u32,
+    /// Whether it ends with a release plan, which no event depends on.
+    has_plan: bool,
 }
 
 pub(super) struct Outline {
     header: BlockHeader,
     payload_size: usize,
     subtrees: Vec<Subtree>,
+    commands: Vec<CommandLocation>,
     /// Its leaves are the roots of the subtrees, and its root is that in `header`.
     upper_tree: MemoryTree,
     /// Made on demand, and only once.
@@ -85,13 +96,20 @@ fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     Some(value)
 }
 
-fn decode_items<T: DeserializeOwned>(
-    bytes: &[u8],
-    range: Range<u32>,
-    count: u32,
-) -> Option<Vec<T>> {
-    let mut input = bytes.get(range.start as usize..range.end as usize)?;
+fn decode_items<T: DeserializeOwned>(mut input: &[u8], count: u32) -> Option<Vec<T>> {
     (0..count).map(|_| take_value(&mut input)).collect()
+}
+
+impl CommandLocation {
+    /// Decodes the command without its plan. `payload` is the part from `payload_offset` on.
+    fn decode_command(&self, (payload, payload_offset): (&[u8], u32)) -> Option<Command> {
+        let input = &mut payload.get((self.offset - payload_offset) as usize..)?;
+        if !self.has_plan {
+            return take_value(input);
+        }
+        let (_variant_index, peer, outcomes): (u32, _, _) = take_value(input)?;
+        Some(Command::DeliverOutcomes(peer, outcomes))
+    }
 }
 
 impl Items {
@@ -99,23 +117,12 @@ impl Items {
         Self {
             count: indexes.len() as u32,
             payload_bytes: payload_offsets[indexes.start]..payload_offsets[indexes.end],
-            record_bytes: record_offsets[indexes.start]..record_offsets[indexes.end],
+            record_offset: record_offsets[indexes.start],
         }
     }
 
-    /// Returns the items and their results. `payload` is the part from `payload_offset` on.
-    fn decode<Item: DeserializeOwned, ItemResult: DeserializeOwned>(
-        &self,
-        (payload, payload_offset): (&[u8], u32),
-        record: &[u8],
-    ) -> Option<(Vec<Item>, Vec<ItemResult>)> {
-        if self.count == 0 {
-            return Some((Vec::new(), Vec::new()));
-        }
-        let Range { start, end } = self.payload_bytes;
-        let items =
-            decode_items(payload, start - payload_offset..end - payload_offset, self.count)?;
-        Some((items, decode_items(record, self.record_bytes.clone(), self.count)?))
+    fn decode_results<T: DeserializeOwned>(&self, record: &[u8]) -> Option<Vec<T>> {
+        decode_items(record.get(self.record_offset as usize..)?, self.count)
     }
 }
 
@@ -157,17 +164,23 @@ impl Outline {
             Subtree {
                 first_index: start.min(starts[first_command]),
                 requests: Items::new(first..last, &requests.offsets, &outcomes.offsets),
+                first_command_index: first_command as u32,
                 commands: Items::new(command_indexes, &commands.offsets, &command_results.offsets),
             }
         };
         let subtrees =
             (0..event_count).step_by(SUBTREE_SIZE as usize).map(create_subtree).collect();
+        let locate_command = |(command, &offset)| CommandLocation {
+            offset,
+            has_plan: matches!(command, &Command::DeliverPlannedOutcomes(..)),
+        };
+        let commands = block.commands.iter().zip(&commands.offsets).map(locate_command).collect();
         let (payload_size, signature) = (payload.len(), OnceLock::new());
-        Some(Self { header, payload_size, subtrees, upper_tree, signature })
+        Some(Self { header, payload_size, subtrees, commands, upper_tree, signature })
     }
 
     fn get_weight(&self) -> usize {
-        OUTLINE_WEIGHT + self.subtrees.len()
+        OUTLINE_WEIGHT + self.subtrees.len() + self.commands.len() / COMMANDS_PER_WEIGHT
     }
 }
 
@@ -268,8 +281,15 @@ impl Excerpt {
         record: &[u8],
     ) -> Option<Self> {
         let subtree = &outline.subtrees[subtree_index as usize];
-        let (requests, outcomes) = subtree.requests.decode(payload, record)?;
-        let (commands, command_results) = subtree.commands.decode(payload, record)?;
+        let (requests, outcomes) = (
+            decode_items(payload.0, subtree.requests.count)?,
+            subtree.requests.decode_results(record)?,
+        );
+        let locations = outline.commands[subtree.first_command_index as usize..].iter();
+        let commands =
+            locations.take(subtree.commands.count as usize).map(|it| it.decode_command(payload));
+        let commands = commands.collect::<Option<_>>()?;
+        let command_results = subtree.commands.decode_results(record)?;
         let block = Block { requests, commands, ..Block::default() };
         let results = BlockResults { outcomes, commands: command_results };
         let (start, first_index) = (subtree_index * SUBTREE_SIZE, subtree.first_index);

@@ -48,7 +48,13 @@ fn create_block(request_count: u64, round_count: u64) -> (Block, BlockResults) {
         let outcomes = OutcomeBatch { first_sequence, count: 256, refusals };
         let shared = PackedHolds::new(create_holds(256 - round)).with_shared_leaf();
         let packed = PackedHolds::new(create_holds(128));
+        let transfers = create_holds(256).transfers;
+        let plan = ReleasePlan::new(&outcomes, &transfers, HoldLocation::new(0, &create_holds(1), first_sequence)).unwrap();
         pairs.extend([
+            (
+                Command::DeliverPlannedOutcomes(PEER, outcomes.clone(), plan.into()),
+                CommandResult::Resolved(vec![transfers[1].clone()]),
+            ),
             (Command::DeliverOutcomes(PEER, outcomes.clone()), CommandResult::Ignored),
             (Command::DeliverPackedHolds(PEER, shared.into()), decided.clone()),
             (Command::DeliverHolds(PEER, create_holds(50)), CommandResult::Ignored),
