@@ -20,6 +20,6 @@ mod tree_file;
 
 pub use array_file::ArrayFile;
 pub use length_file::{read_length_file, write_length_file};
-pub use low_nodes::LeafSource;
+pub use low_nodes::{LeafSource, OMITTED_LEVEL_COUNT};
 pub use record_file::RecordFile;
 pub use tree_file::TreeFile;

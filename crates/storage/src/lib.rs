@@ -25,7 +25,8 @@ mod scrub;
 mod snapshot;
 
 pub use derived::{
-    ArrayFile, LeafSource, RecordFile, TreeFile, read_length_file, write_length_file,
+    ArrayFile, LeafSource, OMITTED_LEVEL_COUNT, RecordFile, TreeFile, read_length_file,
+    write_length_file,
 };
 pub use disk::{
     Disk, Fault, File, FileSystemDisk, MemoryDisk, Reclaimer, check_may_wait, open_for_overwrite,

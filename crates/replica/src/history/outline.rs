@@ -14,8 +14,9 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use zledger_merkle::{MemoryTree, compute_root, prove_inclusion};
+use zledger_merkle::{MemoryTree, NodeSource, compute_root, prove_inclusion};
 use zledger_state::BlockResults;
+use zledger_storage::TreeFile;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Block, BlockHeader, Command, Event, Hash, ReplicaSignature, Request, Signer,
@@ -28,6 +29,7 @@ use super::block_files::PREFIX_SIZE;
 use super::event_path;
 
 const SUBTREE_SIZE: u32 = event_path::SUBTREE_SIZE as u32;
+const OMITTED_LEVEL_COUNT: usize = zledger_storage::OMITTED_LEVEL_COUNT as usize;
 /// A smaller payload has at most about as many transfers as an excerpt.
 const MIN_PAYLOAD_BYTES: usize = 8 << 10;
 /// A subtree takes about 120 bytes, so the outlines take 16 MB and cover up to 16 million events.
@@ -67,6 +69,9 @@ pub(super) struct Outline {
     commands: Vec<CommandLocation>,
     /// Its leaves are the roots of the subtrees, and its root is that in `header`.
     upper_tree: MemoryTree,
+    /// The siblings of the header and of its ancestors on the levels that the header tree omits.
+    /// Computing them reads 15 records, which are large beside a large block.
+    header_siblings: [OnceLock<Hash>; OMITTED_LEVEL_COUNT],
     /// Made on demand, and only once.
     signature: OnceLock<ReplicaSignature>,
 }
@@ -176,7 +181,16 @@ impl Outline {
         };
         let commands = block.commands.iter().zip(&commands.offsets).map(locate_command).collect();
         let (payload_size, signature) = (payload.len(), OnceLock::new());
-        Some(Self { header, payload_size, subtrees, commands, upper_tree, signature })
+        let header_siblings = Default::default();
+        Some(Self {
+            header,
+            payload_size,
+            subtrees,
+            commands,
+            upper_tree,
+            header_siblings,
+            signature,
+        })
     }
 
     fn get_weight(&self) -> usize {
@@ -225,7 +239,33 @@ impl OutlineCache {
     }
 }
 
+/// The header tree, with the nodes that one block's outline keeps.
+struct HeaderNodes<'a>(&'a TreeFile, &'a Outline);
+
+impl NodeSource for HeaderNodes<'_> {
+    type Error = io::Error;
+
+    fn get_node(&self, level: u8, index: u64) -> io::Result<Hash> {
+        let Self(tree, outline) = self;
+        let sibling = outline.header_siblings.get(usize::from(level));
+        match sibling.filter(|_| index ^ 1 == (outline.header.height - 1) >> level) {
+            None => tree.get_node(level, index),
+            Some(sibling) if let Some(&node) = sibling.get() => Ok(node),
+            Some(sibling) => tree.get_node(level, index).map(|node| *sibling.get_or_init(|| node)),
+        }
+    }
+}
+
 impl History {
+    /// Returns the path of the header at `height` in the tree of `size` headers.
+    pub(super) fn prove_header(&self, height: u64, size: u64) -> io::Result<Vec<Hash>> {
+        let tree = &self.files.blocks.tree;
+        match self.outlines.get_outline(height) {
+            Some(outline) => prove_inclusion(&HeaderNodes(tree, &outline), height - 1, size),
+            None => prove_inclusion(tree, height - 1, size),
+        }
+    }
+
     pub(super) fn has_outline(&self, height: u64) -> bool {
         self.outlines.get_outline(height).is_some()
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{prove_inclusion, prove_range};
+use zledger_merkle::prove_range;
 use zledger_storage::check_may_wait;
 use zledger_types::service::{Status, TransferRecord};
 use zledger_types::view::RegionView;
@@ -483,11 +483,7 @@ impl<'a> HistoryReader<'a> {
             index: position.index,
             event_path,
             header: *source.get_header(),
-            header_path: prove_inclusion(
-                &self.history.files.blocks.tree,
-                position.height - 1,
-                height,
-            )?,
+            header_path: self.history.prove_header(position.height, height)?,
         })
     }
 

@@ -17,7 +17,8 @@ use super::{read_length_file, write_length_file};
 use crate::Disk;
 use crate::error::create_corruption_error;
 
-pub(super) const OMITTED_LEVEL_COUNT: u8 = 4;
+/// The number of levels that a tree with a [`LeafSource`] can omit.
+pub const OMITTED_LEVEL_COUNT: u8 = 4;
 pub(super) const GROUP_SIZE: u64 = 1 << OMITTED_LEVEL_COUNT;
 /// A proof uses the group of its leaf, and that of the end of the tree.
 const CACHED_GROUP_COUNT: usize = 4;

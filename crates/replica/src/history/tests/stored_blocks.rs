@@ -49,7 +49,12 @@ fn create_block(request_count: u64, round_count: u64) -> (Block, BlockResults) {
         let shared = PackedHolds::new(create_holds(256 - round)).with_shared_leaf();
         let packed = PackedHolds::new(create_holds(128));
         let transfers = create_holds(256).transfers;
-        let plan = ReleasePlan::new(&outcomes, &transfers, HoldLocation::new(0, &create_holds(1), first_sequence)).unwrap();
+        let plan = ReleasePlan::new(
+            &outcomes,
+            &transfers,
+            HoldLocation::new(0, &create_holds(1), first_sequence),
+        )
+        .unwrap();
         pairs.extend([
             (
                 Command::DeliverPlannedOutcomes(PEER, outcomes.clone(), plan.into()),
@@ -182,4 +187,16 @@ fn scan_hashes_no_event_of_an_unchanged_block_and_detects_a_rewrite() {
     assert!(!stored.scan_block().unwrap().has_tree());
     stored.rewrite_request(500);
     assert_rewritten(stored.scan_block());
+}
+
+#[test]
+fn header_path_with_an_outline_equals_that_of_the_tree() {
+    let stored = StoredBlock::new(create_block(700, 0));
+    stored.read_event(0).unwrap();
+    let tree = &stored.history.files.blocks.tree;
+    (2..=40).for_each(|height| tree.append(Hash([height; 32])).unwrap());
+    for size in (1..=40).chain(1..=40) {
+        let expected = zledger_merkle::prove_inclusion(tree, 0, size).unwrap();
+        assert_eq!(stored.history.prove_header(1, size).unwrap(), expected);
+    }
 }
