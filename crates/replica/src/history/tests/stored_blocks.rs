@@ -49,12 +49,9 @@ fn create_block(request_count: u64, round_count: u64) -> (Block, BlockResults) {
         let shared = PackedHolds::new(create_holds(256 - round)).with_shared_leaf();
         let packed = PackedHolds::new(create_holds(128));
         let transfers = create_holds(256).transfers;
-        let plan = ReleasePlan::new(
-            &outcomes,
-            &transfers,
-            HoldLocation::new(0, &create_holds(1), first_sequence),
-        )
-        .unwrap();
+        let next_hold =
+            HoldLocation { channel_batch_index: 1, first_sequence: outcomes.get_end(), time_ms: 0 };
+        let plan = ReleasePlan::new(&outcomes, &transfers, next_hold).unwrap();
         pairs.extend([
             (
                 Command::DeliverPlannedOutcomes(PEER, outcomes.clone(), plan.into()),
