@@ -37,7 +37,7 @@ the existing formats.
   Open holds follow from the resolved counts.
 - **A release names no account**, and the outbox discards resolved parcels. The indexer and the feed
   find its transfers in the blocks that held them. Holds resolve in order, so that scan is sequential.
-  For a backlog, the indexer [tries the outbox first](batch-drain.md#the-first-feed-read).
+  For a backlog, both [try the outbox first](batch-drain.md#the-first-feed-read).
 - **Indexing pauses** during a drain and while the id index is behind. A reader then advances the
   index itself, only as far as its page needs. Scanning the unindexed tail for every page would have
   been quadratic after a drain.

@@ -300,6 +300,72 @@ the guess that this scan was half of the time was wrong. The rest was not profil
 
 Taking the counts from the release plans was rejected. No hash covers a stored plan, and a wrong one would misnumber a bank's feed for good.
 
+### The feed's profile
+
+On a quiet machine, one bank's feed took 21 s after the reference drain, and cost its replica 4,600 ns and 60 B of reads per transfer. In a profile of a dev build, hashing and
+encoding events were about half of the reader's time: each of the drain's blocks was verified by the indexer and again by the feed, and the outage's blocks by the feed.
+
+The roofline, calculated from the codecs' figures above, is about 400 ns and 28 B: two passes over the log at 50 ns, two over the outbox at 40, 100 for the postings and the flows, and
+140 to render one transfer in 14 twice. The indexer's serial part is about 200 ns, or 1.3 s at the reference size.
+
+The figures below are from 2 x 1 replicas of a dev build with 1.2 million holds each way and no live load. One binary had a temporary switch for each change. They are samples of CPU time from the
+drain's end, in ns per transfer. The load average was 70 to 250, so the delays are weak evidence.
+
+| Each row adds to the previous one | Threads of low priority | HTTP threads | The feed's delay, s |
+|---|---|---|---|
+| Before | 1,419, 1,317, 1,554 | 284, 311, 336 | 6.6, 5.3, 2.8 |
+| A digest of each executed block replaces the hashes of its events | **883** | 297 | 3.7 |
+| The feed takes released holds from the outbox, 8 batches in one read and proof | 913 | 261 | 3.7 |
+| A large page's first indexing step also has low priority | 1,035, 1,040, 1,040 | **141, 128, 289** | 5.9, 1.6, 1.5 |
+
+- **The digest** saves about 30%. It should cost each executor about 20 ns in the drain, which the noise hid: 733 to 815 ns without it, and 705 to 819 with it. Taking it at the
+  indexer's first read would spare the executor, but leave the serial pass as slow as before.
+- **The outbox** gained no CPU time once the digests existed. It should save the leader the outage's 30 B, since it has just read its outbox. That is not confirmed: the replicas read 11 to 15 B after
+  these drains before, and 8 to 18 B with all changes.
+- **The priority** only moves work off the threads that a commit shares. No latency was measured.
+- **Keeping the boundaries current in a drain** was rejected by calculation. The releases' counts need the outbox, whose 33 B of reads step A took off the followers, and the pass costs far more than 30 ns.
+
+Left, by expected gain:
+
+1. Time the reference on a quiet machine. These runs have no small live blocks between the drain's, and their CPU time explains only a part of its 21 s.
+2. The indexer is serial, and waits for each read of 128 KiB. It could read and decode ahead on other threads.
+3. A feed's reader also builds the flows, the search keys and the postings, about a third of the indexer's time. Only the counts are needed, but a segment stores them together with its postings.
+4. The feed decodes every transfer to select one bank's. Packed holds have a column of payees that it could filter first.
+5. A restart loses the digests of the blocks before its snapshot.
+
+### Reads of old transfers
+
+A status read decoded two whole blocks, that of the hold and that of its release, on the one thread for old blocks. A proof also hashed both. The roofline is about 100 us in a release build, by calculation: two
+subtrees of 128 events at 27 us to hash and 5 to 15 to decode, 30 kB of cached reads, and HTTP. 10,000 a second then take one core of a region.
+
+| Option | Result |
+|---|---|
+| Offsets in each block's record | Also serves a first read, but changes a stored format and the executor's work. Not built |
+| A cache of decoded blocks | The reference's would take about 1 GB. Not built |
+| **An outline in memory: each subtree's root and byte range** | Chosen. About 1 B per event. A read hashes its subtree, so the offsets need no trust. It runs on the request's thread, or on a reader thread if a page is not cached |
+
+CPU time of a replica per request in us, with HTTP and TLS, less an idle phase's. The runs are as above, with 600,000 holds each way and uniformly drawn transfers, after 7 s of reads that built most outlines.
+
+| Each row adds to the previous one | Status read | Resend | Proof |
+|---|---|---|---|
+| Before | 2,270, 2,845, 2,651 | 2,030, 2,002, 1,795 | 6,508, 3,694, 3,470 |
+| Outlines and excerpts | **721** | **722** | **1,064** |
+| An excerpt skips release plans | 587 | 648 | 1,179 |
+| The search for an outcome batch verifies only its result | 573 | 639 | 990 |
+| An outline keeps its header's four lowest siblings | 550, 660, 611 | 640, 701, 656 | 773, 940, 810 |
+
+The three middle rows are single runs, and their differences are near the noise. At 1,500 mixed requests a second on each of the two replicas, 37% to 88% of 6,000 failed before. None failed afterwards, at a p99 of 11 to 17 ms
+in two runs. The third, at a load average of over 200, had 1,400 to 1,900 refusals that a retry overcame. **One replica of this build still fails at 4,000 mixed requests a second** on that machine: 21% failed, and 65% at 10,000. At 6,000 status
+reads it refused none, but took seconds, and 0.5% failed. No run had reads during a drain, seven replicas or a release build.
+
+Left:
+
+1. A block's first read still reads and parses all of it on one thread, as does every read of a history far above 16 million events. The reference's outage has about 1,600 such blocks for each replica. The executor
+   could build the outlines, if the decoder returned the offsets.
+2. Proofs still run on that one thread, and each takes 64 KiB of a pool of 8 MiB, so at most 128 are in flight. The only 429 that the report of the last run named was a proof's, for too many requests in flight.
+3. An excerpt reads its block's whole record, about 20 kB for 4,096 holds. A resend decodes its excerpt twice, for the lookup and for the receipt.
+4. Requests are decoded by serde, and not by the fast path for delivered holds.
+
 ## Options
 
 Only the codecs and the hashing were built. The others were rejected by calculation.
