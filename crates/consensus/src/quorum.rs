@@ -2,6 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+/// An election by a recovery quorum survives at least this many undetected rollbacks, whatever the
+/// number of voters has become since that quorum was chosen.
+const MIN_RECOVERY_TOLERATED_ROLLBACKS: u8 = 2;
+
 /// How far a member's disk can be relied on. Every message carries the recovery state of its
 /// sender.
 ///
@@ -74,6 +78,15 @@ impl QuorumRule {
         Self { member_count, tolerated_rollbacks: tolerated_rollbacks.min(member_count / 2) }
     }
 
+    /// Returns the stricter rule of a term whose election did not wait for all voters. Without a
+    /// recovered quorum, it needs at least `recovery_quorum` members that are not behind, or all.
+    pub fn with_recovery_quorum(self, recovery_quorum: u8) -> Self {
+        let surplus_count = recovery_quorum.saturating_sub(self.member_count.div_ceil(2));
+        let tolerated_rollbacks =
+            surplus_count.max(self.tolerated_rollbacks).max(MIN_RECOVERY_TOLERATED_ROLLBACKS);
+        Self::new(self.member_count, tolerated_rollbacks)
+    }
+
     /// Returns whether a set of members is a quorum.
     pub fn is_quorum(&self, tally: Tally) -> bool {
         self.count_missing(tally) == 0
@@ -126,6 +139,21 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn recovery_quorum_of_six_tolerates_two_rollbacks_in_every_larger_group() {
+        let find_required_count = |member_count, tolerated_rollbacks| {
+            let rule = QuorumRule::new(member_count, tolerated_rollbacks).with_recovery_quorum(6);
+            (0..=member_count)
+                .find(|&unverified_count| {
+                    rule.is_quorum(Tally { unverified_count, ..Tally::default() })
+                })
+                .unwrap()
+        };
+        let counts = Vec::from_iter((1..=9).map(|count| find_required_count(count, 1)));
+        assert_eq!(counts, [1, 2, 3, 4, 5, 6, 6, 6, 7]);
+        assert_eq!(find_required_count(7, 3), 7);
     }
 
     #[test]

@@ -5,9 +5,16 @@
 //! sender. Replication copies the whole log. Some members' disks are restored once, together.
 //!
 //! The pre-vote is one step, in which all voters compare their logs with the candidate's.
+//!
+//! Seven independent members have too many states. So a member of the model may represent several
+//! replicas that take each step together, and the rule counts all of them.
+
+use std::iter::repeat_n;
 
 use stateright::{Checker, Model, Property};
-use zledger_consensus::{QuorumRule, RecoveryState};
+use zledger_consensus::{QuorumRule, RecoveryState, Tally};
+
+const RECOVERY_QUORUM: u8 = 6;
 
 /// The rule, or a weakening of it that the checker must refute.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,6 +25,10 @@ enum Variant {
     AllVoters,
     /// As `AllVoters`, but a leader counts an unverified incarnation that it has not waited for.
     AllVotersOnlyInElections,
+    /// As `AllVoters`, but a pre-vote may instead have [`RECOVERY_QUORUM`] voters, at any time.
+    RecoveryQuorum,
+    /// As `RecoveryQuorum`, but the votes and commits of that term follow the ordinary rule.
+    RecoveryQuorumOnlyInPreVotes,
     /// A restored member is trusted at once.
     PlainRaft,
     /// A member is recovered once its log matches that of the leader that it helped to elect.
@@ -57,6 +68,8 @@ struct Member {
     has_voted: bool,
     /// The members, as a bit set, whose unverified incarnation counts for this candidate or leader.
     electorate: u8,
+    /// Whether `electorate` is a recovery quorum, and not all voters.
+    has_recovery_quorum: bool,
     /// The position of the last committed entry that the disk had before its restore, if recorded.
     recorded_commit: (Option<u8>, usize),
 }
@@ -77,6 +90,7 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Campaign { candidate: usize, term: u8 },
+    CampaignWithRecoveryQuorum { candidate: usize, term: u8 },
     Vote { candidate: usize, voter: usize },
     Win(usize),
     Admit(usize),
@@ -92,9 +106,13 @@ enum Action {
 struct Group {
     variant: Variant,
     member_count: usize,
+    /// The number of replicas that each member represents. A member without an item represents one.
+    replica_counts: &'static [usize],
     /// Each member that campaigns, with the terms in which it does.
     campaigns: &'static [(usize, &'static [u8])],
     restored_members: &'static [usize],
+    /// The other members that lose power at the restore.
+    rebooted_members: &'static [usize],
     max_reboot_count: u8,
     /// Whether a restore leaves the member a record of its last committed entry.
     has_commit_records: bool,
@@ -114,7 +132,7 @@ impl Member {
         self.role = role;
         self.replies.fill(None);
         if role == Role::Follower {
-            self.electorate = 0;
+            (self.electorate, self.has_recovery_quorum) = (0, false);
         }
     }
 
@@ -148,16 +166,34 @@ fn require(condition: bool) -> Option<()> {
 
 impl Group {
     fn get_rule(&self) -> QuorumRule {
-        QuorumRule::new(self.member_count as u8, 1)
+        let replica_count: usize = (0..self.member_count).map(|it| self.count_replicas(it)).sum();
+        QuorumRule::new(replica_count as u8, 1)
+    }
+
+    fn count_replicas(&self, index: usize) -> usize {
+        self.replica_counts.get(index).copied().unwrap_or(1)
+    }
+
+    fn tally_replicas(&self, members: impl Iterator<Item = (usize, RecoveryState)>) -> Tally {
+        members.flat_map(|(index, it)| repeat_n(it, self.count_replicas(index))).collect()
+    }
+
+    fn allows_recovery_quorum(&self) -> bool {
+        matches!(self.variant, Variant::RecoveryQuorum | Variant::RecoveryQuorumOnlyInPreVotes)
     }
 
     /// Returns whether `member` and the members that replied with `log_length` or more are a quorum.
     fn has_quorum(&self, member: &Member, index: usize, log_length: usize) -> bool {
-        let replies = member.replies.iter().flatten().filter(|reply| reply.0 >= log_length);
+        let replies = member.replies.iter().enumerate().filter_map(|(sender, reply)| {
+            Some((sender, reply.filter(|reply| reply.0 >= log_length)?.1))
+        });
         let own_recovery_state =
             self.get_counted_recovery_state(member, index, member.recovery_state);
-        self.get_rule()
-            .is_quorum(replies.map(|reply| reply.1).chain([own_recovery_state]).collect())
+        let rule = match member.has_recovery_quorum {
+            true => self.get_rule().with_recovery_quorum(RECOVERY_QUORUM),
+            false => self.get_rule(),
+        };
+        rule.is_quorum(self.tally_replicas(replies.chain([(index, own_recovery_state)])))
     }
 
     /// Returns how the member at `index`, which has `recovery_state`, counts for `recipient`.
@@ -170,7 +206,7 @@ impl Group {
         let needs_wait = match self.variant {
             Variant::AllVoters => true,
             Variant::AllVotersOnlyInElections => recipient.role != Role::Leader,
-            _ => false,
+            _ => self.allows_recovery_quorum(),
         };
         let is_excluded = needs_wait && recipient.electorate & (1 << index) == 0;
         if recovery_state == RecoveryState::Unverified && is_excluded {
@@ -184,9 +220,9 @@ impl Group {
         let position = state.members[index].get_log_position();
         let is_granting =
             |member: &Member| member.disk.term < term && member.accepts_position(position);
-        let has_all_voters =
-            matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
-                && state.members.iter().all(is_granting);
+        let has_wait = self.allows_recovery_quorum()
+            || matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections);
+        let has_all_voters = has_wait && state.members.iter().all(is_granting);
         let member = &mut state.members[index];
         require(member.disk.term < term && self.get_rule().is_voter(member.recovery_state))?;
         require(member.accepts_position(position))?;
@@ -194,6 +230,26 @@ impl Group {
         member.electorate = if has_all_voters { u8::MAX } else { 0 };
         member.disk.vote = Some(index);
         member.set_role(Role::Candidate);
+        Some(())
+    }
+
+    /// The timeout has no part in safety, so the model has none.
+    fn start_recovery_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
+        require(self.allows_recovery_quorum())?;
+        let position = state.members[index].get_log_position();
+        let grants = state.members.iter().enumerate().filter(|(_, member)| {
+            member.disk.term < term
+                && member.accepts_position(position)
+                && member.accepts_position(member.get_log_position())
+        });
+        let electorate = grants.clone().map(|(voter, _)| 1 << voter).sum();
+        let tally = self.tally_replicas(grants.map(|(voter, it)| (voter, it.recovery_state)));
+        require(tally.unverified_count > 0)?;
+        require(self.get_rule().with_recovery_quorum(RECOVERY_QUORUM).is_quorum(tally))?;
+        self.start_campaign(state, index, term)?;
+        let member = &mut state.members[index];
+        member.electorate = electorate;
+        member.has_recovery_quorum = self.variant == Variant::RecoveryQuorum;
         Some(())
     }
 
@@ -311,6 +367,9 @@ impl Group {
             member.disk = disk;
             state.restart_member(index, recovery_state);
         }
+        for &index in self.rebooted_members {
+            state.restart_member(index, RecoveryState::Unverified);
+        }
         state.is_restored = true;
         Some(())
     }
@@ -329,6 +388,7 @@ impl Model for Group {
             admissions: Vec::new(),
             has_voted: false,
             electorate: 0,
+            has_recovery_quorum: false,
             recorded_commit: (None, 0),
         };
         vec![State {
@@ -354,6 +414,9 @@ impl Model for Group {
         }
         for &(leader, terms) in self.campaigns {
             actions.extend(terms.iter().map(|&term| Campaign { candidate: leader, term }));
+            actions.extend(
+                terms.iter().map(|&term| CampaignWithRecoveryQuorum { candidate: leader, term }),
+            );
             actions.extend([Win(leader), Admit(leader), Commit(leader)]);
             for follower in 0..self.member_count {
                 actions.push(Vote { candidate: leader, voter: follower });
@@ -367,6 +430,9 @@ impl Model for Group {
         let state = &mut next;
         match action {
             Action::Campaign { candidate, term } => self.start_campaign(state, candidate, term)?,
+            Action::CampaignWithRecoveryQuorum { candidate, term } => {
+                self.start_recovery_campaign(state, candidate, term)?
+            }
             Action::Vote { candidate, voter } => self.grant_vote(state, candidate, voter)?,
             Action::Win(index) => self.win_election(state, index)?,
             Action::Admit(leader) => self.admit_members(state, leader)?,
@@ -385,7 +451,7 @@ impl Model for Group {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always("safety", |_, state: &State| !state.is_violated),
             Property::sometimes("rejoin", |group: &Self, state: &State| {
                 let is_recovered = |&index: &usize| {
@@ -393,15 +459,29 @@ impl Model for Group {
                 };
                 state.is_restored && group.restored_members.iter().all(is_recovered)
             }),
-        ]
+        ];
+        if self.variant == Variant::RecoveryQuorum {
+            properties.push(Property::sometimes("resumption", |_, state: &State| {
+                let is_resumed = |it: &Member| {
+                    it.has_recovery_quorum
+                        && it.recovery_state == RecoveryState::Recovered
+                        && it.electorate.count_ones() < state.members.len() as u32
+                        && state.committed.last().is_some_and(|last| last.term == it.disk.term)
+                };
+                state.members.iter().any(is_resumed)
+            }));
+        }
+        properties
     }
 }
 
 const THREE_MEMBERS: Group = Group {
     variant: Variant::Complete,
     member_count: 3,
+    replica_counts: &[],
     campaigns: &[(0, &[1, 2]), (1, &[1, 2]), (2, &[1, 2])],
     restored_members: &[0],
+    rebooted_members: &[],
     max_reboot_count: 0,
     has_commit_records: false,
     checks_unique_leaders: true,
@@ -417,6 +497,16 @@ const FIVE_MEMBERS: Group = Group {
 
 /// The smallest group in which two restored disks and the stale ones are a quorum.
 const TWO_ROLLBACKS: Group = Group { restored_members: &[2, 3], ..FIVE_MEMBERS };
+
+/// Seven replicas: the first leader, a candidate with two stale followers, two restored disks, and
+/// the fourth holder of the leader's entries.
+const SIX_OF_SEVEN: Group = Group {
+    variant: Variant::RecoveryQuorum,
+    member_count: 4,
+    replica_counts: &[1, 3, 2, 1],
+    rebooted_members: &[0, 1, 3],
+    ..FIVE_MEMBERS
+};
 
 fn assert_safety(group: Group) {
     let checker = group.checker().spawn_bfs().join();
@@ -500,4 +590,42 @@ fn rollback_of_a_majority_keeps_committed_entries_only_with_commit_records() {
     };
     assert_counterexample(group);
     assert_safety(Group { has_commit_records: true, ..group });
+}
+
+/// The first leader may also keep running, as behind a partition, and so may the fourth holder.
+#[test]
+fn recovery_quorum_is_safe_with_two_rollbacks() {
+    for rebooted_members in [&[0, 1, 3][..], &[1, 3], &[1]] {
+        assert_safety(Group { rebooted_members, ..SIX_OF_SEVEN });
+    }
+}
+
+#[test]
+fn recovery_quorum_is_safe_beside_a_candidate_with_forgotten_votes_of_a_later_term() {
+    assert_safety(Group {
+        campaigns: &[(0, &[2]), (1, &[1])],
+        rebooted_members: &[1, 3],
+        ..SIX_OF_SEVEN
+    });
+}
+
+#[test]
+fn three_rollbacks_are_safe_with_all_voters_but_not_with_a_recovery_quorum() {
+    let group = Group { restored_members: &[2, 3], rebooted_members: &[0, 1], ..SIX_OF_SEVEN };
+    let group = Group { checks_unique_leaders: false, ..group };
+    assert_safety(Group { variant: Variant::AllVoters, ..group });
+    assert_counterexample(group);
+}
+
+#[test]
+fn recovery_quorum_is_safe_with_three_rollbacks_that_commit_records_detect() {
+    let group = Group { restored_members: &[2, 3], rebooted_members: &[0, 1], ..SIX_OF_SEVEN };
+    assert_safety(Group { has_commit_records: true, ..group });
+}
+
+/// The first leader commits after the pre-vote, with two forgotten acknowledgements.
+#[test]
+fn recovery_quorum_is_unsafe_unless_its_whole_term_needs_it() {
+    let variant = Variant::RecoveryQuorumOnlyInPreVotes;
+    assert_counterexample(Group { variant, rebooted_members: &[1], ..SIX_OF_SEVEN });
 }
