@@ -213,6 +213,11 @@ type adminAction struct {
 	ApproveReadmission *readmissionRequest `version:"4"`
 	ClearShortfalls    *shortfallClearance `version:"4"`
 	DecideHolds        *channelVerdict     `version:"4"`
+	SetRecoveryQuorum  *recoveryQuorum     `version:"4"`
+}
+
+type recoveryQuorum struct {
+	VoterCount *uint8
 }
 
 type suspensionChange struct {

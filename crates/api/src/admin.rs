@@ -47,6 +47,13 @@ pub enum AdminAction {
         /// Whether its transfers may pass through a third region, encrypted, when it fails.
         is_allowed: bool,
     },
+    /// Sets how many voters resume the region after a power cut, once the others have been silent
+    /// for 10 s. With 6 of 7, three machines restored from images can lose acknowledged transfers.
+    SetRecoveryQuorum {
+        /// The least number of voters. The default is all of them.
+        #[schema(minimum = 6, maximum = 9)]
+        voter_count: Option<u8>,
+    },
     /// Changes limits on a bank's writes to this region. Those that it omits keep their values.
     SetLimits {
         /// The bank, or 0 for the treasury. The default is every bank without a value of its own.
@@ -184,6 +191,10 @@ pub struct Settings {
     /// Whether this end allows a detour, for the link to each other region.
     #[serde(default)]
     pub detours: BTreeMap<RegionName, bool>,
+    /// How many voters resume the region after a power cut. It is absent if all are needed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 255)]
+    pub recovery_quorum: Option<u8>,
     /// The limits in force, by sending region.
     pub drain_limits: BTreeMap<RegionName, DrainLimit>,
     /// The limits on each bank's writes.

@@ -11,6 +11,7 @@ mod membership;
 mod peer_liveness;
 mod persistence;
 mod read;
+mod recovery_quorum;
 mod restore_conflict;
 mod silence;
 mod translation;
@@ -27,6 +28,7 @@ use self::fork::ReportedCommits;
 use self::leader::{CatchUpLimit, Leadership};
 use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
+pub use self::recovery_quorum::RecoveryQuorum;
 use self::silence::SilenceDetector;
 use self::translation::{convert_from_id, convert_to_id};
 use self::voter_wait::Electorate;
@@ -55,6 +57,7 @@ pub struct Consensus<L: LogSource> {
     send_queue: SendQueue,
     election: Election,
     electorate: Electorate,
+    recovery_quorum: Option<RecoveryQuorum>,
     follower_state: FollowerState,
     /// A committed entry of this member that differs from one that a leader has committed.
     conflict_index: Option<u64>,
@@ -102,6 +105,7 @@ impl<L: LogSource> Consensus<L> {
             send_queue: SendQueue::new(config.max_message_bytes),
             election: Election::new(&config),
             electorate: Electorate::default(),
+            recovery_quorum: None,
             follower_state: FollowerState::default(),
             conflict_index: None,
             leadership: None,
@@ -201,6 +205,7 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::Attested => self.handle_attestation_notice(term),
             Body::UncountedAttestation => self.handle_uncounted_attestation(sender),
+            Body::RecoveryConsent { voter_count } => self.record_consent(sender, voter_count),
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::Committed(position) => {
                 self.record_reported_commit(sender, position);

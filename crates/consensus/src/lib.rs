@@ -37,7 +37,7 @@ pub use config::{
     RejoinConfig,
 };
 pub use configuration::{Configuration, MemberMask};
-pub use driver::Consensus;
+pub use driver::{Consensus, RecoveryQuorum};
 pub use log::{Entry, HardState, LogSource};
 pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};

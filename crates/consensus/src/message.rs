@@ -80,6 +80,10 @@ pub(crate) enum Body {
     Attested,
     /// Follows a heartbeat reply if the sender has an attestation that this leader may not count.
     UncountedAttestation,
+    /// Precedes the reply to a pre-vote if the sender counts toward a recovery quorum of this size.
+    RecoveryConsent {
+        voter_count: u8,
+    },
 }
 
 /// Identifies an entry. The default is the position before the first entry.
@@ -167,6 +171,11 @@ impl Message {
     /// Returns whether the message reports an attestation, which releases 0.1 and 0.2 cannot decode.
     pub fn is_attestation_notice(&self) -> bool {
         matches!(self.body, Body::Attested | Body::UncountedAttestation)
+    }
+
+    /// Returns whether the message consents to a recovery quorum, which release 0.3 cannot decode.
+    pub fn is_recovery_consent(&self) -> bool {
+        matches!(self.body, Body::RecoveryConsent { .. })
     }
 
     /// Returns the entries that the message carries, for the caller's accounting.

@@ -237,6 +237,12 @@ impl Content {
     /// decode.
     fn get_version(&self) -> ProtocolVersion {
         match self {
+            // The global group has no recovery quorum, but shares the encoding.
+            Self::Consensus(_, message) | Self::ProvisionalPromise(_, message)
+                if message.is_recovery_consent() =>
+            {
+                ProtocolVersion::V4
+            }
             Self::Consensus(_, message) => ProtocolVersion::find_highest(
                 message
                     .get_entries()

@@ -36,6 +36,8 @@ define_counters! {
     UndetectedRestore: "It did so without a watermark or a commit index that shows the rollback.",
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
     DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
+    RecoveryQuorum: "A region resumed after a power cut with a dead host, without an attestation.",
+    RecoveryQuorumWithImages: "Two of its other hosts had returned from machine images.",
     RegionRollback: "Every replica of a region rebooted with an old data directory.",
     ReadErrors: "Every read of some replicas' data directories failed for a while.",
     KeyDiskError: "The directory of a replica's signing key failed for a while.",

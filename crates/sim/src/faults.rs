@@ -93,6 +93,7 @@ pub(crate) enum FaultStep {
     RollBackRegion(RegionId),
     RemountRegion(RegionId),
     RestoreRegion(RestoreStep),
+    SetRecoveryQuorums,
     BeginOutage,
     EndArchiveOutage,
     /// Sends an operator's command about members, and schedules the next.
@@ -135,6 +136,7 @@ impl World {
             FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::RestoreRegion(step) => self.run_restore_step(step),
             FaultStep::EndArchiveOutage => self.end_archive_outage(),
+            FaultStep::SetRecoveryQuorums => self.send_recovery_quorums(),
             FaultStep::BeginOutage => self.begin_outage(),
         }
     }

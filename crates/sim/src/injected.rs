@@ -37,6 +37,8 @@ pub enum InjectedBug {
     StaleRead,
     /// Checkpoints omit the head of region 0, on which the other heads depend.
     InconsistentCut,
+    /// A third machine returns from an image, one more than a recovery quorum of 6 tolerates.
+    ThirdMachineImage,
 }
 
 pub(crate) struct Injected {

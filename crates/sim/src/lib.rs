@@ -34,6 +34,7 @@ mod phases;
 mod process;
 mod random;
 mod readmission;
+mod recovery_quorum;
 mod region_restore;
 mod region_rollback;
 mod scenario;

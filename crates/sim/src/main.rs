@@ -40,6 +40,9 @@ struct Arguments {
     /// Whether regions lose every disk and are readmitted [default: in every seventh seed].
     #[arg(long, value_name = "BOOL")]
     lose_regions: Option<bool>,
+    /// Record a recovery quorum of 6, and end with a power cut and a dead host.
+    #[arg(long)]
+    recovery_quorum: bool,
     /// Plant a bug that the checker should find.
     #[arg(long)]
     inject: Option<InjectedBug>,
@@ -58,6 +61,7 @@ impl Arguments {
             changes_members: self.change_members,
             omits_small_region_attestation: false,
             loses_regions: self.lose_regions,
+            has_recovery_quorum: self.recovery_quorum,
             injected_bug: self.inject,
             is_verbose: self.verbose,
         }

@@ -57,6 +57,7 @@ impl World {
             self.run_recovery()?;
         }
         self.recover_time()?;
+        self.check_recovery_quorum()?;
         self.check_write_stop()
     }
 
@@ -77,6 +78,9 @@ impl World {
         self.schedule_event(first_fault_us, Event::Fault(FaultStep::Generate));
         if self.scenario.changes_members {
             self.schedule_event(SECOND_US, Event::Fault(FaultStep::AdministerMembers));
+        }
+        if self.scenario.has_recovery_quorum {
+            self.schedule_event(SECOND_US, Event::Fault(FaultStep::SetRecoveryQuorums));
         }
         if self.scenario.upgrade_plan != UpgradePlan::None {
             self.schedule_event(SECOND_US, Event::Fault(FaultStep::Upgrade));
@@ -190,6 +194,10 @@ impl World {
         self.machines.0.iter().flatten().filter_map(|machine| machine.process.as_ref())
     }
 
+    pub fn describe_processes(&self) -> String {
+        self.list_processes().map(describe_process).collect()
+    }
+
     /// Returns whether each replica at `addresses` runs, with a status that satisfies `is_met`.
     pub fn is_true_on(
         &self,
@@ -223,7 +231,7 @@ impl World {
         let start_us = self.now_us;
         while !is_met(self) {
             if self.now_us >= start_us + timeout_us {
-                let lines: String = self.list_processes().map(describe_process).collect();
+                let lines = self.describe_processes();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }
             self.genesis.region_ids().for_each(|region| self.attest_intact_disks(region));

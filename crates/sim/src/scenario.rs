@@ -55,6 +55,9 @@ pub struct Options {
     pub omits_small_region_attestation: bool,
     /// Whether regions lose every disk and are readmitted. By default, every seventh seed does so.
     pub loses_regions: Option<bool>,
+    /// Records a recovery quorum of 6, and ends with a power cut that needs it. It is off by default
+    /// because the product's default is (`journal/rejoin.md`). Use it after changing elections.
+    pub has_recovery_quorum: bool,
     /// A bug that the checker is expected to find.
     pub injected_bug: Option<InjectedBug>,
     /// Prints the faults and the replicas' logs.
@@ -74,6 +77,7 @@ pub(crate) struct Scenario {
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
     pub omits_small_region_attestation: bool,
+    pub has_recovery_quorum: bool,
     pub upgrade_plan: UpgradePlan,
     /// The version of the trust root.
     pub initial_version: ProtocolVersion,
@@ -136,6 +140,7 @@ impl Scenario {
             loses_regions,
             min_voter_count: choose_min_voter_count(seed, replica_count),
             omits_small_region_attestation: options.omits_small_region_attestation,
+            has_recovery_quorum: options.has_recovery_quorum,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
             settings: Settings { archive, are_state_roots_enabled, ..generate_settings(random) },

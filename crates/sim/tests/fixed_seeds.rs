@@ -10,6 +10,7 @@ const FIXED_SEEDS: Range<u64> = 0..300;
 const LOSS_SEEDS: Range<u64> = 300..380;
 /// Half of these roll the lost region back first, and few reach each way in which its holds end.
 const CLOSURE_SEEDS: Range<u64> = 380..500;
+const RECOVERY_QUORUM_SEEDS: Range<u64> = 500..520;
 const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
 
 fn get_thread_count() -> usize {
@@ -23,10 +24,13 @@ fn fixed_seeds_pass_and_reach_every_counter() {
         Options { size: Some((4, 1)), loses_regions: Some(true), ..Options::default() };
     let with_closures =
         Options { size: Some((3, 1)), changes_members: Some(false), ..with_losses.clone() };
+    let with_recovery_quorum =
+        Options { size: REFERENCE_SIZE, has_recovery_quorum: true, ..Options::default() };
     for (seeds, options) in [
         (FIXED_SEEDS, Options::default()),
         (LOSS_SEEDS, with_losses),
         (CLOSURE_SEEDS, with_closures),
+        (RECOVERY_QUORUM_SEEDS, with_recovery_quorum),
     ] {
         let failure = run_seeds(seeds, &options, get_thread_count(), |report| {
             counts += &report.counts;
@@ -46,6 +50,7 @@ fn assert_caught(bug: InjectedBug, expected: Property) {
     let options = Options {
         size: REFERENCE_SIZE,
         outage_hours: Some(0),
+        has_recovery_quorum: bug == InjectedBug::ThirdMachineImage,
         injected_bug: Some(bug),
         ..Options::default()
     };
@@ -86,6 +91,11 @@ fn vote_with_restored_disk_is_caught() {
 #[test]
 fn vote_with_restored_region_is_caught() {
     assert_caught(InjectedBug::VoteWithRestoredRegion, Property::Verifiability);
+}
+
+#[test]
+fn third_machine_image_beside_a_recovery_quorum_is_caught() {
+    assert_caught(InjectedBug::ThirdMachineImage, Property::Durability);
 }
 
 #[test]

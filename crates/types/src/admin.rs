@@ -8,6 +8,7 @@ mod drain;
 mod remote_debits;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ use crate::{
     BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
     InitialCredential, IssuedCredential, LinkSettings, ProtocolVersion, RegionId, TransferId,
 };
+
+/// The valid values of [`Administration::recovery_quorum`].
+pub const RECOVERY_QUORUMS: RangeInclusive<u8> = 6..=9;
 
 /// An operator's command to one region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +113,8 @@ pub enum AdminAction {
     /// Records how the open holds of a stopped channel end, where no evidence decides them. The
     /// leader then proposes [`Command::ApplyVerdict`](crate::Command::ApplyVerdict).
     DecideHolds(crate::ChannelVerdict),
+    /// Sets [`Administration::recovery_quorum`], to one of [`RECOVERY_QUORUMS`] or to `None`.
+    SetRecoveryQuorum(Option<u8>),
 }
 
 impl AdminAction {
@@ -132,7 +138,7 @@ impl AdminAction {
             Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
             Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V4,
             Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
-            Self::DecideHolds(_) => ProtocolVersion::V4,
+            Self::DecideHolds(_) | Self::SetRecoveryQuorum(_) => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -167,6 +173,7 @@ impl AdminAction {
             Self::ApproveReadmission(_) => "approve_readmission",
             Self::ClearShortfalls { .. } => "clear_shortfalls",
             Self::DecideHolds(_) => "decide_holds",
+            Self::SetRecoveryQuorum(_) => "set_recovery_quorum",
             Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
             Self::SetSuspension { .. } => "resume_bank",
             Self::ResumeLocalWrites => "resume_local_writes",
@@ -227,6 +234,9 @@ pub struct Administration {
     /// Determines the [salt](crate::Concealment) of each head. No bank may learn it.
     #[serde(skip)]
     pub head_secret: Option<crate::Hash>,
+    /// How many voters resume the region after a power cut, or `None` if it needs all of them.
+    #[serde(skip)]
+    pub recovery_quorum: Option<u8>,
 }
 
 impl Administration {

@@ -41,6 +41,7 @@ impl Serialize for Administration {
                 suspended_banks,
                 readmissions,
                 head_secret,
+                recovery_quorum,
                 ..
             } = self;
             let fields = (
@@ -52,6 +53,7 @@ impl Serialize for Administration {
                 suspended_banks,
                 readmissions,
                 head_secret,
+                recovery_quorum,
             );
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
@@ -91,6 +93,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 suspended_banks,
                 readmissions,
                 head_secret,
+                recovery_quorum,
             ) = parts.next_element()?.ok_or_else(|| create_error(1))?;
             return Ok(Administration {
                 debit_scopes,
@@ -100,6 +103,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 suspended_banks,
                 readmissions,
                 head_secret,
+                recovery_quorum,
                 ..administration
             });
         }
@@ -134,6 +138,7 @@ mod tests {
             debited_banks: [(RegionId(1), [BankId(2)].into())].into(),
             detours: [(RegionId(1), false)].into(),
             suspended_banks: [BankId(2)].into(),
+            recovery_quorum: Some(6),
             ..Administration::default()
         };
         let mut bytes = Vec::new();

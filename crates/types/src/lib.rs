@@ -60,7 +60,9 @@ mod version;
 pub mod view;
 
 pub use account::{Account, AccountChanges, AccountStatus};
-pub use admin::{AdminAction, AdminRequest, Administration, DrainCountdown, DrainLimit};
+pub use admin::{
+    AdminAction, AdminRequest, Administration, DrainCountdown, DrainLimit, RECOVERY_QUORUMS,
+};
 pub use alarm::{Alarm, AlarmError, AlarmKind, AlarmProof, ChannelBatchProof, PrefixProof};
 pub use attribution::AttributedRequest;
 pub use audit::{

@@ -108,6 +108,10 @@ impl BlockRules<'_> {
             }
             AdminAction::SetLimits(ref change) => set_limits(settings, change)?,
             AdminAction::ResumeLocalWrites => settings.has_resumed_local_writes = true,
+            AdminAction::SetRecoveryQuorum(voter_count) => {
+                require_valid(matches!(voter_count, None | Some(6..=9)))?;
+                settings.recovery_quorum = voter_count;
+            }
             AdminAction::SetDetour { peer, is_allowed } => {
                 for peer in self.select_peers(peer)? {
                     settings.detours.insert(peer, is_allowed);

@@ -10,6 +10,7 @@ mod limits;
 mod link;
 mod members;
 mod readmission;
+mod recovery_quorum;
 mod show;
 mod time;
 mod version;
@@ -50,6 +51,9 @@ enum Command {
     SetLink(link::Arguments),
     /// Allow or forbid the detour through a third region, for one link or for all
     Detour(detour::Arguments),
+    /// Choose how many voters resume a region after a power cut
+    #[command(subcommand)]
+    RecoveryQuorum(recovery_quorum::Command),
     /// Slow, pause or resume the crediting of transfers from other regions
     #[command(subcommand)]
     Drain(drain::Command),
@@ -88,6 +92,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Readmission(command) => readmission::run(connect()?, command).await,
             Command::Detour(arguments) => detour::run(connect()?, arguments).await,
+            Command::RecoveryQuorum(command) => recovery_quorum::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Time(command) => time::run(connect()?, command).await,
             Command::ResumeLocalWrites => {

@@ -39,6 +39,7 @@ mod membership;
 mod overload;
 mod proofs;
 mod reconciliation;
+mod recovery_quorum;
 mod replica_faults;
 mod reports;
 mod rolling_restart;

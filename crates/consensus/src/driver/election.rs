@@ -31,7 +31,8 @@ const SILENCE_SKEW_TICKS: u32 = 2;
 
 /// An election that rests on an attestation skips a random number of terms. If it repeated a
 /// term that only a silent voter remembers, different entries would pass as equal on its return.
-/// So does the first one after a restore, which can be repeated with the same entry.
+/// So does one by a recovery quorum, and the first one after a restore, which can be repeated with
+/// the same entry.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
@@ -40,6 +41,8 @@ pub(super) struct Election {
     failover: Option<Failover>,
     /// The grants of the current pre-vote, which raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
+    /// The incarnations that count toward a recovery quorum in the current pre-vote.
+    pub consents: Vec<Sender>,
     ballot: Option<Ballot>,
     pub restore: RestoreEvidence,
     pub reported_commits: ReportedCommits,
@@ -76,6 +79,7 @@ impl Election {
             timeout_ticks: config.election_ticks as usize,
             failover: None,
             grants: Default::default(),
+            consents: Vec::new(),
             ballot: None,
             restore: RestoreEvidence::default(),
             reported_commits: ReportedCommits::default(),
@@ -146,6 +150,7 @@ impl<L: LogSource> Consensus<L> {
         self.raft.election_elapsed = 0;
         self.raft.leader_id = raft::INVALID_ID;
         self.election.grants = Default::default();
+        self.election.consents.clear();
         if !self.is_voter() {
             return;
         }
@@ -240,6 +245,9 @@ impl<L: LogSource> Consensus<L> {
         if is_ignored {
             return;
         }
+        if kind == VoteKind::PreVote {
+            self.report_consent(sender);
+        }
         let mut message = sender.create_message(match kind {
             VoteKind::PreVote => MessageType::MsgRequestPreVote,
             VoteKind::Vote | VoteKind::Transfer => MessageType::MsgRequestVote,
@@ -317,7 +325,10 @@ impl<L: LogSource> Consensus<L> {
     /// Follows a successful pre-vote with the vote.
     fn start_vote(&mut self, quorum: PreVoteQuorum) {
         let grants = std::mem::take(&mut self.election.grants);
-        if quorum == PreVoteQuorum::Attested || self.ends_with_restore() {
+        let consenting = self.select_consenting(&grants);
+        if matches!(quorum, PreVoteQuorum::Attested | PreVoteQuorum::Consenting { .. })
+            || self.ends_with_restore()
+        {
             self.skip_terms();
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
@@ -327,6 +338,10 @@ impl<L: LogSource> Consensus<L> {
             PreVoteQuorum::Recovered => {}
             PreVoteQuorum::AllVoters => self.record_electorate(&grants),
             PreVoteQuorum::Attested => self.record_electorate(&[]),
+            PreVoteQuorum::Consenting { voter_count } => {
+                self.record_electorate(&consenting);
+                self.electorate.recovery_quorum = Some(voter_count);
+            }
         }
     }
 

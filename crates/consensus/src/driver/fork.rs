@@ -54,7 +54,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Returns the index of the log's last restore entry, if that is above the commit index.
-    fn find_uncommitted_restore(&self) -> Option<u64> {
+    pub(super) fn find_uncommitted_restore(&self) -> Option<u64> {
         let (mut low, mut high) = (self.raft.raft_log.committed, self.raft.raft_log.last_index());
         let last_term = self.get_position(high).term;
         let precedes_restore =

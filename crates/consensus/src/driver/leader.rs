@@ -381,7 +381,7 @@ impl<L: LogSource> Consensus<L> {
                     *value = (get_peer_value(state, self.get_progress(voter)), recovery_state);
                 }
             }
-            self.get_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
+            self.get_term_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
         };
         self.active_configuration.list_groups().map(find_in_group).min().unwrap_or(0)
     }

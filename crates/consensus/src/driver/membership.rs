@@ -121,8 +121,20 @@ impl<L: LogSource> Consensus<L> {
         self.active_configuration.get_voters().iter().eq([self.config.member])
     }
 
+    pub(super) fn get_tolerated_rollbacks(&self) -> u8 {
+        self.config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks)
+    }
+
+    /// Returns the rule for this member's votes, commits and reads in the current term.
+    pub(super) fn get_term_rule(&self, voters: MemberMask) -> QuorumRule {
+        match self.electorate.get_recovery_quorum(self.raft.term) {
+            Some(voter_count) => self.get_recovery_rule(voters, voter_count),
+            None => self.get_rule(voters),
+        }
+    }
+
     pub(super) fn get_rule(&self, voters: MemberMask) -> QuorumRule {
-        let tolerated_rollbacks = self.config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks);
+        let tolerated_rollbacks = self.get_tolerated_rollbacks();
         let superseded_count =
             voters.iter().filter(|&it| self.peer_liveness.is_superseded(it)).count();
         let undetected_count = tolerated_rollbacks.saturating_sub(superseded_count as u8);
@@ -135,9 +147,17 @@ impl<L: LogSource> Consensus<L> {
         &self,
         get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
     ) -> u8 {
+        self.count_missing_by_rule(|voters| self.get_rule(voters), get_recovery_state)
+    }
+
+    pub(super) fn count_missing_by_rule(
+        &self,
+        get_rule: impl Fn(MemberMask) -> QuorumRule,
+        get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
+    ) -> u8 {
         let count_in_group = |voters: MemberMask| {
             let tally: Tally = voters.iter().filter_map(&get_recovery_state).collect();
-            self.get_rule(voters).count_missing(tally)
+            get_rule(voters).count_missing(tally)
         };
         self.active_configuration.list_groups().map(count_in_group).max().unwrap_or(0)
     }

@@ -6,7 +6,8 @@
 //!
 //! A voter refuses a candidate with an older log, so the newest log wins. A voter that is behind
 //! cannot lead, and is not waited for. The wait has no timeout, because a silent voter may have the
-//! only current disk. After a restore, so may a learner.
+//! only current disk. After a restore, so may a learner. The only exception is a
+//! [recovery quorum](super::recovery_quorum).
 
 use bytes::Bytes;
 use raft::StateRole;
@@ -20,6 +21,14 @@ use crate::{LogSource, MemberMask, RecordedCommit, RecordedVoters, RecoveryState
 pub(super) struct Electorate {
     term: u64,
     incarnations: Vec<(u8, u64)>,
+    /// The size of the recovery quorum that they are, unless they are all voters.
+    pub recovery_quorum: Option<u8>,
+}
+
+impl Electorate {
+    pub fn get_recovery_quorum(&self, term: u64) -> Option<u8> {
+        self.recovery_quorum.filter(|_| self.term == term)
+    }
 }
 
 /// Why the grants of a pre-vote suffice.
@@ -27,6 +36,10 @@ pub(super) struct Electorate {
 pub(super) enum PreVoteQuorum {
     Recovered,
     AllVoters,
+    /// A recovery quorum of this size.
+    Consenting {
+        voter_count: u8,
+    },
     /// A proven quorum with an attested member. If the statement was false, a voter may hold
     /// entries and terms that no granting one remembers.
     Attested,
@@ -52,8 +65,11 @@ impl<L: LogSource> Consensus<L> {
                 || self.get_reachable_recovery_state(voter) == Some(RecoveryState::DataLost)
         });
         let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
-        (is_complete && self.count_missing(get_recovery_state) == 0)
-            .then_some(PreVoteQuorum::AllVoters)
+        if is_complete && self.count_missing(get_recovery_state) == 0 {
+            return Some(PreVoteQuorum::AllVoters);
+        }
+        let voter_count = self.find_recovery_quorum(grants)?;
+        Some(PreVoteQuorum::Consenting { voter_count })
     }
 
     /// Returns the index of the recorded commit, if it keeps this member from voting for a log that
@@ -84,14 +100,14 @@ impl<L: LogSource> Consensus<L> {
     /// Returns the voters that an election without a proven quorum waits for. An old log may lack
     /// the configuration that added some of them. A proven one lacks it only if a restore gave it up.
     pub(super) fn list_required_voters(&self) -> MemberMask {
+        self.active_configuration.get_voters() | self.find_missing_voters().unwrap_or_default()
+    }
+
+    /// Returns the recorded voters, if this member's log lacks their configuration and is not proven.
+    pub(super) fn find_missing_voters(&self) -> Option<MemberMask> {
         let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
-        let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
-        match recorded.filter(|_| !self.rejoin.has_lasting_proof()) {
-            Some(RecordedVoters { min_index, voters }) if index < min_index => {
-                self.active_configuration.get_voters() | voters
-            }
-            _ => self.active_configuration.get_voters(),
-        }
+        let RecordedVoters { min_index, voters } = self.config.rejoin?.recorded_voters?;
+        (!self.rejoin.has_lasting_proof() && index < min_index).then_some(voters)
     }
 
     /// Makes the unverified incarnations of `grants`, and this one, count in the current term.
@@ -99,7 +115,11 @@ impl<L: LogSource> Consensus<L> {
         let own = (self.config.member, self.rejoin.get_incarnation());
         let incarnations =
             grants.iter().map(|grant| (grant.member, grant.incarnation)).chain([own]);
-        self.electorate = Electorate { term: self.raft.term, incarnations: incarnations.collect() };
+        self.electorate = Electorate {
+            term: self.raft.term,
+            incarnations: incarnations.collect(),
+            recovery_quorum: None,
+        };
     }
 
     /// Returns the recovery state with which an incarnation of `member` counts in the current term.
@@ -108,7 +128,7 @@ impl<L: LogSource> Consensus<L> {
         member: u8,
         (incarnation, recovery_state): (u64, RecoveryState),
     ) -> RecoveryState {
-        let Electorate { term, incarnations } = &self.electorate;
+        let Electorate { term, incarnations, .. } = &self.electorate;
         let is_counted = recovery_state != RecoveryState::Unverified
             || (*term == self.raft.term && incarnations.contains(&(member, incarnation)));
         if is_counted { recovery_state } else { RecoveryState::DataLost }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{
-    Config, Consensus, DiskOrigin, Message, Recovered, RejoinConfig, Status, Watermark, WriteBatch,
+    Config, Consensus, DiskOrigin, Message, Recovered, RecoveryQuorum, RejoinConfig, Status,
+    Watermark, WriteBatch,
 };
 
 use crate::checker::Checker;
@@ -30,6 +31,7 @@ pub struct Options {
     pub max_inflight_messages: usize,
     pub cache_bytes: u64,
     pub detects_silence: bool,
+    pub recovery_quorum: Option<RecoveryQuorum>,
 }
 
 impl Options {
@@ -44,6 +46,7 @@ impl Options {
             max_inflight_messages: 16,
             cache_bytes: 16_384,
             detects_silence: crate::DETECTS_SILENCE,
+            recovery_quorum: None,
         }
     }
 }
@@ -383,6 +386,7 @@ impl Cluster {
         if self.options.detects_silence {
             consensus.enable_silence_detection();
         }
+        consensus.set_recovery_quorum(self.options.recovery_quorum);
         Process {
             consensus,
             applied_index,

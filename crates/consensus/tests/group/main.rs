@@ -10,6 +10,7 @@ mod membership;
 mod randomized;
 mod reads;
 mod recorded_commit;
+mod recovery_quorum;
 mod rejoin;
 mod replication;
 mod restore;

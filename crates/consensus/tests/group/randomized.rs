@@ -1,11 +1,12 @@
 //! Seeded runs under random faults. Set `SEED_COUNT` and `FIRST_SEED` to run other seeds.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use zledger_consensus::{DiskOrigin, RejoinWait};
+use zledger_consensus::{DiskOrigin, RecoveryQuorum, RejoinWait};
 
 use crate::cluster::{Cluster, Faults, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -35,13 +36,16 @@ struct Simulation {
     /// time, because there may be as few as two voters.
     changes_voters: bool,
     repair_count: u64,
+    /// In a group with a recovery quorum, the limit on undetectable rollbacks. Its power cuts roll
+    /// back that many of the newest disks, and it keeps at least seven voters.
+    power_cut_rollback_count: Option<usize>,
 }
 
 impl Simulation {
     fn new(seed: u64, has_rejoin: bool, has_disk_faults: bool) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let member_count = *[1, 2, 3, 3, 3, 3, 4, 5, 5, 6, 7, 7, 8, 9].choose(&mut random).unwrap();
-        let mut cluster = Cluster::format(Options {
+        let options = Options {
             member_count,
             seed,
             tolerated_rollbacks: has_rejoin.then_some(*[0, 1, 1, 2].choose(&mut random).unwrap()),
@@ -51,7 +55,35 @@ impl Simulation {
             max_inflight_messages: *[1, 4, 64].choose(&mut random).unwrap(),
             cache_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
             detects_silence: crate::DETECTS_SILENCE,
-        });
+            recovery_quorum: None,
+        };
+        Self::from_options(options, random, has_disk_faults)
+    }
+
+    fn with_recovery_quorum(seed: u64, member_count: u8, rollback_count: usize) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let timeout_ticks = random.random_range(0..10);
+        let options = Options {
+            seed,
+            heartbeat_ticks: 1,
+            election_ticks: random.random_range(3..8),
+            recovery_quorum: Some(RecoveryQuorum { voter_count: 6, timeout_ticks }),
+            ..Options::new(member_count)
+        };
+        Self {
+            power_cut_rollback_count: Some(rollback_count),
+            changes_voters: member_count > 7,
+            ..Self::from_options(options, random, true)
+        }
+    }
+
+    fn from_options(
+        options: Options,
+        mut random: Xoshiro256PlusPlus,
+        has_disk_faults: bool,
+    ) -> Self {
+        let member_count = options.member_count;
+        let mut cluster = Cluster::format(options);
         let mut draw = |limit: f64| random.random_range(-limit / 2.0..limit).max(0.0);
         cluster.faults = Faults {
             loss: draw(0.2),
@@ -70,14 +102,23 @@ impl Simulation {
             has_disk_faults,
             changes_voters: false,
             repair_count: 0,
+            power_cut_rollback_count: None,
         }
     }
 
     fn run_faults(&mut self) {
-        let fault_probability = self.cluster.random.random_range(0.01..0.15);
+        // A recovery quorum needs periods in which six members are intact and connected.
+        let scale = if self.power_cut_rollback_count.is_some() { 0.2 } else { 1.0 };
+        let fault_probability = scale * self.cluster.random.random_range(0.01..0.15);
         for _ in 0..STEP_COUNT {
             if self.cluster.random.random_bool(fault_probability) {
                 self.inject_fault();
+            }
+            if let Some(rollback_count) = self.power_cut_rollback_count
+                && self.cluster.find_leader().is_some()
+                && self.cluster.random.random_bool(0.01)
+            {
+                self.roll_back_newest_disks(rollback_count);
             }
             if self.changes_voters && self.cluster.random.random_bool(0.05) {
                 self.toggle_voter();
@@ -114,7 +155,7 @@ impl Simulation {
             let is_voter = |candidate: &u8| current.contains(*candidate) != (*candidate == member);
             let (voters, learners): (Vec<_>, Vec<_>) =
                 self.cluster.list_members().into_iter().partition(is_voter);
-            if voters.len() >= 2 {
+            if voters.len() >= self.power_cut_rollback_count.map_or(2, |_| 7) {
                 self.cluster.propose_members(leader, &voters, &learners);
             }
         }
@@ -148,6 +189,39 @@ impl Simulation {
             29 => self.cut_power(&all_members),
             _ => self.cut_power(&[member]),
         }
+    }
+
+    /// Cuts off three members for a while. Then cuts the power, rolls back the newest disks, and
+    /// starts all members but the next newest.
+    fn roll_back_newest_disks(&mut self, rollback_count: usize) {
+        let mut members = self.cluster.list_members();
+        members.shuffle(&mut self.cluster.random);
+        self.cluster.partition(&members[..3]);
+        for &member in &members {
+            if self.cluster.random.random_bool(0.8) {
+                self.backups[usize::from(member)] = self.cluster.get_disk(member).clone();
+            }
+        }
+        for _ in 0..self.cluster.random.random_range(0..40) {
+            self.submit_request();
+            self.cluster.run_step();
+            self.record_repairs();
+        }
+        members.sort_by_key(|&member| Reverse(self.cluster.get_disk(member).entries.len()));
+        self.cut_power(&members);
+        for &member in &members[..rollback_count] {
+            let index = usize::from(member);
+            let mut corruption = self.corruption.clone();
+            corruption[index] = Corruption::Undetectable;
+            if self.try_set_corruption(corruption) {
+                self.cluster.replace_disk(member, self.backups[index].clone());
+                self.cluster.cut_power(&[member]);
+                self.has_proof[index] = false;
+            }
+        }
+        let silent = members.remove(rollback_count);
+        self.cluster.partition(&[silent]);
+        self.cluster.start_members(&members);
     }
 
     /// Gives a random subset of the members a disconnect hint, whether or not it is true.
@@ -211,8 +285,12 @@ impl Simulation {
         let tolerated_rollbacks = self.cluster.options.tolerated_rollbacks.unwrap_or(1);
         let max_count =
             (corruption.len() / 2).min(if self.changes_voters { 1 } else { usize::MAX });
+        let (max_count, max_undetectable_count) = match self.power_cut_rollback_count {
+            Some(rollback_count) => (3, rollback_count),
+            None => (max_count, tolerated_rollbacks.into()),
+        };
         let is_allowed = corruption.len() - count(Corruption::Intact) <= max_count
-            && count(Corruption::Undetectable) <= tolerated_rollbacks.into();
+            && count(Corruption::Undetectable) <= max_undetectable_count;
         if is_allowed {
             self.corruption = corruption;
         }
@@ -331,6 +409,35 @@ fn configuration_changes_are_safe_and_live_under_all_faults() {
     }
     println!("{change_count} changes");
     assert!(change_count >= get_seeds().count() as u64, "{change_count}");
+}
+
+#[test]
+fn recovery_quorum_is_safe_and_live_with_two_undetectable_rollbacks() {
+    for member_count in [7, 9] {
+        let mut resumed_seed_count = 0;
+        for seed in get_seeds() {
+            let mut simulation = Simulation::with_recovery_quorum(seed, member_count, 2);
+            simulation.run_faults();
+            // Without an attestation, only a recovery quorum skips this many terms.
+            let last_term = simulation.cluster.checker.leaders.keys().last();
+            resumed_seed_count += usize::from(last_term.is_some_and(|&term| term > 1 << 10));
+            simulation.assert_recovery();
+        }
+        println!("{member_count} members: {resumed_seed_count} seeds used the recovery quorum");
+        assert!(10 * resumed_seed_count >= get_seeds().count(), "{resumed_seed_count}");
+    }
+}
+
+#[test]
+fn checker_finds_violations_with_a_recovery_quorum_and_three_undetectable_rollbacks() {
+    let has_violation = |seed: &u64| {
+        let mut simulation = Simulation::with_recovery_quorum(*seed, 7, 3);
+        simulation.run_faults();
+        simulation.cluster.checker.violation.is_some()
+    };
+    let violation_count = get_seeds().filter(has_violation).count();
+    println!("{violation_count} seeds violate safety");
+    assert!(violation_count > 0);
 }
 
 #[test]

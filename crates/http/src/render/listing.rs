@@ -158,6 +158,9 @@ impl Renderer {
                     limits: BTreeMap::from_iter(values),
                 }
             }
+            AdminAction::SetRecoveryQuorum(voter_count) => {
+                Action::SetRecoveryQuorum { voter_count }
+            }
             AdminAction::SetDetour { peer, is_allowed } => {
                 Action::SetDetour { peer: get_name(peer), is_allowed }
             }

@@ -85,6 +85,7 @@ impl Renderer {
             changed_height: administration.changed_height,
             link: render_link_settings(link),
             detours: detours.collect(),
+            recovery_quorum: administration.recovery_quorum,
             drain_limits: drain_limits.collect(),
             limits: render_limit_settings(&administration.bank_limits),
             protocol_version: administration.protocol_version.0,

@@ -7,7 +7,8 @@ use zledger_types::{
     AdminAction, BankId, BankIdentifier, ChannelVerdict, CredentialId, DebitScope, DirectoryChange,
     DrainLimit, Enrollment, Genesis, Hash, HoldEnding, InitialCredential, IssuedCredential,
     MAX_HOLDER_BYTES, MAX_JUSTIFICATION_BYTES, MemberChange, Principal, ProtocolVersion,
-    ReadmissionRequest, RegionId, RequestKey, TreeHead, encoding::Format, is_valid_justification,
+    RECOVERY_QUORUMS, ReadmissionRequest, RegionId, RequestKey, TreeHead, encoding::Format,
+    is_valid_justification,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -34,6 +35,9 @@ impl Validator {
             api::AdminAction::SetDetour { peer, is_allowed } => {
                 AdminAction::SetDetour { peer: self.parse_peer("peer", peer)?, is_allowed }
             }
+            api::AdminAction::SetRecoveryQuorum { voter_count } => AdminAction::SetRecoveryQuorum(
+                voter_count.map(validate_recovery_quorum).transpose()?,
+            ),
             api::AdminAction::SetLimits { bank, limits } => {
                 AdminAction::SetLimits(validate_limit_change(bank, limits)?)
             }
@@ -157,6 +161,13 @@ fn validate_drain_duration(duration_seconds: u32) -> Result<u64> {
         return Err(Error::for_invalid_field("duration_seconds", duration_seconds, detail));
     }
     Ok(duration_ms)
+}
+
+fn validate_recovery_quorum(voter_count: u8) -> Result<u8> {
+    RECOVERY_QUORUMS.contains(&voter_count).then_some(voter_count).ok_or_else(|| {
+        let detail = format!("expected {} to {}", RECOVERY_QUORUMS.start(), RECOVERY_QUORUMS.end());
+        Error::for_invalid_field("voter_count", voter_count, detail)
+    })
 }
 
 fn validate_new_version(number: u8) -> Result<ProtocolVersion> {

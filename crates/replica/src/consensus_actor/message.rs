@@ -201,6 +201,11 @@ impl ConsensusActorMessage {
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
+            Self::Consensus(message) | Self::ClusterConsensus(_, message)
+                if message.is_recovery_consent() =>
+            {
+                ProtocolVersion::V4
+            }
             Self::Consensus(message) if message.is_log_end() || message.is_attestation_notice() => {
                 ProtocolVersion::V3
             }

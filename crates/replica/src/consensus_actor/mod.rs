@@ -25,6 +25,7 @@ mod pending;
 mod prefetch;
 mod proposal;
 mod reads;
+mod recovery_quorum;
 mod repeat_filter;
 mod resumption;
 mod signing_point_timer;
@@ -113,6 +114,7 @@ pub struct ConsensusActor {
     losses: LossTracker,
     fence: cancellation_fence::FenceTracker,
     pause: PauseState,
+    consent: recovery_quorum::ConsentState,
 }
 
 impl ConsensusActor {
@@ -151,6 +153,7 @@ impl ConsensusActor {
             resumption: None,
             losses: LossTracker::new(executed_term),
             pause: PauseState::default(),
+            consent: recovery_quorum::ConsentState::default(),
         }
     }
 
@@ -408,6 +411,7 @@ impl Actor for ConsensusActor {
             self.poll_handover(ports);
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
+            self.poll_recovery_quorum(status)?;
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }

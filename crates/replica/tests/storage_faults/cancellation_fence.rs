@@ -4,6 +4,7 @@ use zledger_replica::{ConsensusInput, Ports};
 use zledger_types::service::{ReceiptMode, RequestResult, Status};
 use zledger_types::{BankId, Control, Reason, RegionId, TransferId};
 
+use crate::recovery_quorum::{resume_without_dead_host, set_recovery_quorum};
 use crate::region::{Region, build_transfer, get_account};
 
 const HOLD_NUMBER: usize = 1 << 20;
@@ -71,6 +72,18 @@ fn next_leader_records_the_fence_that_its_predecessor_did_not() {
     region.run_for(500);
     region.start(region.get_status(0).leader.unwrap().into());
     region.machines.iter_mut().for_each(|machine| machine.is_executor_stalled = false);
+    assert_eq!(cancel_hold(&mut region), None);
+}
+
+#[test]
+fn election_by_a_recovery_quorum_disables_cancellation() {
+    let mut region = Region::create(7, 4);
+    set_recovery_quorum(&mut region, 201, Some(6));
+    let results = region.submit(0, vec![build_transfer(HOLD_NUMBER, get_account(1, 1))]);
+    assert_eq!(results.unwrap()[0].0, Status::Held);
+    region.run_for(1000);
+    resume_without_dead_host(&mut region);
+    region.start(6);
     assert_eq!(cancel_hold(&mut region), None);
 }
 

@@ -20,6 +20,7 @@ mod preconditions;
 mod proofs;
 mod quarantine;
 mod read_errors;
+mod recovery_quorum;
 mod region;
 mod rejoin;
 mod release_plans;

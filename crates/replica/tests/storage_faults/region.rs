@@ -83,6 +83,7 @@ pub struct Machine {
     pub disk: MemoryDisk,
     /// The directory of the signing key.
     pub key_disk: MemoryDisk,
+    pub is_key_on_data_volume: bool,
     pub ports: TestPorts,
     pub signer: Arc<Signer>,
     pub replica: Option<Replica<TestPorts>>,
@@ -165,6 +166,7 @@ impl Region {
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),
             key_disk: MemoryDisk::new(),
+            is_key_on_data_volume: false,
             ports: TestPorts { now_us: now_us.clone(), ..TestPorts::default() },
             signer: Arc::new(Signer {
                 ledger: genesis.id(),
@@ -245,7 +247,10 @@ impl Region {
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
             watermark: machine.ports.watermark.borrow().clone(),
-            key_directory: KeyDirectory::new(machine.key_disk.clone()),
+            key_directory: KeyDirectory {
+                is_on_data_volume: machine.is_key_on_data_volume,
+                ..KeyDirectory::new(machine.key_disk.clone())
+            },
             recorded_set: None,
             incarnation: self.start_count << 32,
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zledger_types::{
     AdminAction, AdminRequest, Administration, BankId, BankLimits, CredentialId, Credentials,
     DirectoryChange, DrainLimit, IssuedCredential, LedgerTime, LimitChange, MAX_CREDENTIAL_COUNT,
-    MAX_HOLDER_BYTES, ProtocolVersion, Reason, is_valid_justification,
+    MAX_HOLDER_BYTES, ProtocolVersion, RECOVERY_QUORUMS, Reason, is_valid_justification,
 };
 
 use super::readmission::{clear_shortfalls, record_request};
@@ -65,6 +65,11 @@ pub(crate) fn apply_command(
         AdminAction::DecideHolds(verdict) => {
             context.list_peers(Some(verdict.destination))?;
             require(is_valid_justification(&verdict.justification), Reason::InvalidCommand)?;
+        }
+        &AdminAction::SetRecoveryQuorum(voter_count) => {
+            let is_valid = voter_count.is_none_or(|it| RECOVERY_QUORUMS.contains(&it));
+            require(is_valid, Reason::InvalidCommand)?;
+            next.recovery_quorum = voter_count;
         }
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;

@@ -32,10 +32,11 @@ fn list_settings(settings: &Settings) -> Result<Vec<(String, String)>> {
         (format!("detour to {peer}"), if is_allowed { "on" } else { "off" }.to_owned())
     });
     let version = ("protocol_version".to_owned(), settings.protocol_version.to_string());
+    let voter_count = settings.recovery_quorum.map_or("all voters".to_owned(), |it| it.to_string());
     Ok(thresholds
         .chain(detours)
         .chain(limits)
         .chain(super::limits::list_settings(&settings.limits))
-        .chain([version])
+        .chain([("recovery_quorum".to_owned(), voter_count), version])
         .collect())
 }

@@ -103,7 +103,7 @@ impl<L: LogSource> Consensus<L> {
         let get_recovery_state = |member| {
             Some(self.get_counted_recovery_state(member, self.find_grant(grants, member)?))
         };
-        if self.count_missing(get_recovery_state) == 0
+        if self.count_missing_by_rule(|voters| self.get_term_rule(voters), get_recovery_state) == 0
             && self.get_leader().is_none()
             && !self.is_given_up()
         {
