@@ -121,6 +121,71 @@ queued submission repeat its checks when it orders an alarm.
 | One old disk, or no stale replica, 1 run each | Nothing is lost |
 | A power cut with 1 to 6 of 7 replicas upgraded from 0.1.0, 4 runs | Writes resume in 0.8 to 2.9 s |
 
+## A recovery quorum
+
+After a power cut, one dead host kept a region of seven down until an operator attested four disks. An acknowledged entry
+is on four disks. With `s` silent hosts, `b` disks known to be behind and `u` undetected old disks, an election is safe exactly if
+`s + b + u <= 3`, and no timeout changes that. So six of seven costs one tolerated rollback, and is a recorded setting, not the default.
+
+The election is `QuorumRule` with two tolerated rollbacks in place of the wait for all voters. It skips terms like an attested one,
+and appends the same `Unconfirmed` mark. The wait for the other regions, the stop of resumed local writes, the global abstention and the
+[cancellation fence](cancellation.md#unproven-elections) all follow from that mark, and needed no change. The fence is what keeps a third
+old disk from refunding a credited hold.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who decides that the setting applies? | The candidate alone: it does not know where the others keep their keys, or that a disk is a detected old copy | Each voter sends `RecoveryConsent` before its pre-vote reply. Release 0.3 never does, so it never counts |
+| Whose timer? | The candidate's: five hosts wait an hour, and elect just as the sixth and seventh start | Each voter consents after it has run for 10 s |
+| How long does the stricter rule last? | The pre-vote: the model loses an entry in 12 steps. The silent leader commits after the pre-vote with two forgotten acknowledgements, while five others vote | The whole term, for votes, commits and reads |
+| What does 6 mean after a member change? | Six voters: 6 of 9 would silently tolerate one rollback. Clearing the setting: every replacement of a host would undo it | At least six, and at least two tolerated rollbacks, in each group of a joint configuration |
+| Where does a rebooted replica read the setting? | Its executed state alone: the stored commit index lags, so an acknowledged `clear` may not be executed | The strictest of that state and the commands in the rest of its log |
+| Does a detected old copy count? | Yes, as in the default path: its record lags by up to 2 s, so it would be a third fault that the replica knows of | No |
+
+A `clear` cannot be made safe against three images from before it. Those and three stale replicas equal a region that never cleared.
+
+**Model.** Five independent members with two rollbacks already have 1.7 million states, so seven were not tried. A member now represents
+several replicas that step together: 1 (the first leader), 3 (a candidate and its stale followers), 2 (restored) and 1 (the fourth holder).
+Both kinds of election are enabled at every step. This covers one partition of the seven, not all.
+
+| Scope | States | Result |
+|---|---|---|
+| Two rollbacks; all reboot, or one or both other holders keep running | 79,796 to 163,229 | Safe |
+| The same, all reboot, and both candidates campaign twice (run once, 190 s; not in the suite) | 5,548,665 | Safe |
+| Three rollbacks, all voters | 84,417 | Safe |
+| Three rollbacks that the commit records detect | Under 170,000 | Safe |
+| Three undetected rollbacks | | A loss in 14 steps |
+
+**Randomized, real driver,** 300 seeds. With two undetected rollbacks nothing fails; 153 seeds of seven members used the recovery quorum, and 206 of
+nine members with changes of voters. With three, 39 seeds lose an entry. My first two versions reached the path in 11 and 8 seeds. I blamed the rate of other faults,
+but most saved disks were still the empty ones of the creation, and a member without a commit does not consent.
+
+Eleven planted defects, one for each condition, now each fail a scripted test. The missing skip of terms survived at first, because the lost entries
+were of a term that the six remembered.
+
+**Simulator,** with `--recovery-quorum`:
+
+| Size | Seeds | Reached the power cut | With two images | Failed |
+|---|---|---|---|---|
+| 3 x 7 | 700000..700060 | 34 | 12 | 0 |
+| 1 x 7 | 710000..710200 | 100 | 35 | 0 |
+| 1 x 8, member changes | 720000..720040 | 10 | 2 | 0 |
+
+With a third image, the checker reports `Durability`, and the same seed passes without it.
+
+**Left to do:**
+
+- The simulator's power cut is a last phase, on a recovered cluster. The setting is active during the random faults, but no fault there keeps a host
+  down on purpose. The phase lacks a simultaneous outage, a drain and a member change in progress. It has run on 300 seeds, not 10,000.
+- The time to resume is not measured on a 3 x 7 cluster under load, and `bench` and `checks/promises` have no such fault. It is at least 10 s after the
+  last start, and up to 20 s with an unreachable region. A replica consents only once it has executed its stored log.
+- `waiting_for` still names only the silent voter and the attestation. It does not say that a recovery quorum is pending, or which replica
+  withholds its consent. Only that replica's log warns, and only about its key's directory.
+- `recovery-quorum set` succeeds although a key is on the data volume, or the region has six voters or fewer, where it has no effect. No alert covers that.
+- A missing record beside the key is written again at the start, so that replica consents like one that was restored from an image.
+- Six hosts that a restore gave up can resume as a second copy of the region after a reboot, where it took seven. No test covers that.
+- No test runs the real release 0.3 beside the setting. It is refused before version 4, and the consent is a message of version 4.
+- The model has no member changes. Only the randomized and scripted tests cover those.
+
 ## A check that waited
 
 A removal listed the replicas that keep up, then waited for a read, and was forwarded to whoever led by

@@ -146,11 +146,12 @@ fn voter_that_is_heard_but_hears_nobody_is_awaited_without_a_timeout() {
     assert_no_resumption(&mut cluster);
 }
 
-/// Commits on members 0 to 3 only, cuts the power, and restarts all but member 0.
+/// Commits in a term that only members 0 to 3 know, cuts the power, and restarts all but member 0.
 fn resume_with_old_disks(restored: &[u8]) -> Cluster {
     let mut cluster = Cluster::start(create_options(7));
     let backups = Vec::from_iter(restored.iter().map(|&it| (it, cluster.get_disk(it).clone())));
-    cluster.crash_members(&[4, 5, 6]);
+    cluster.crash_members(&cluster.list_members());
+    cluster.start_members(&[0, 1, 2, 3]);
     (0..5).for_each(|_| _ = cluster.commit_proposal());
     cluster.cut_power(&cluster.list_members());
     backups.into_iter().for_each(|(member, disk)| cluster.replace_disk(member, disk));
