@@ -149,17 +149,18 @@ Both kinds of election are enabled at every step. This covers one partition of t
 
 | Scope | States | Result |
 |---|---|---|
-| Two rollbacks; all reboot, or one or both other holders keep running | 79,796 to 163,229 | Safe |
+| Two rollbacks; all reboot, or one or both other holders keep running | 79,796 to 152,638 | Safe |
 | The same, all reboot, and both candidates campaign twice (run once, 190 s; not in the suite) | 5,548,665 | Safe |
 | Three rollbacks, all voters | 84,417 | Safe |
-| Three rollbacks that the commit records detect | Under 170,000 | Safe |
+| Three rollbacks that the commit records detect | 163,229 | Safe |
 | Three undetected rollbacks | | A loss in 14 steps |
 
 **Randomized, real driver,** 300 seeds. With two undetected rollbacks nothing fails; 153 seeds of seven members used the recovery quorum, and 206 of
-nine members with changes of voters. With three, 39 seeds lose an entry. My first two versions reached the path in 11 and 8 seeds. I blamed the rate of other faults,
+nine members with changes of voters. With three, 39 seeds violate safety. Seeds 10,000 to 11,499 gave no failure with two (743 and 1,015 used it), and 208 with three.
+My first two versions reached the path in 11 and 8 seeds. I blamed the rate of other faults,
 but most saved disks were still the empty ones of the creation, and a member without a commit does not consent.
 
-Eleven planted defects, one for each condition, now each fail a scripted test. The missing skip of terms survived at first, because the lost entries
+Eleven planted defects in the driver, and two in the replica, now each fail a scripted test. The missing skip of terms survived at first, because the lost entries
 were of a term that the six remembered.
 
 **Simulator,** with `--recovery-quorum`:
@@ -167,6 +168,7 @@ were of a term that the six remembered.
 | Size | Seeds | Reached the power cut | With two images | Failed |
 |---|---|---|---|---|
 | 3 x 7 | 700000..700060 | 34 | 12 | 0 |
+| 3 x 7, the fixed seeds | 500..520 | 11 | 3 | 0 |
 | 1 x 7 | 710000..710200 | 100 | 35 | 0 |
 | 1 x 8, member changes | 720000..720040 | 10 | 2 | 0 |
 
@@ -175,7 +177,7 @@ With a third image, the checker reports `Durability`, and the same seed passes w
 **Left to do:**
 
 - The simulator's power cut is a last phase, on a recovered cluster. The setting is active during the random faults, but no fault there keeps a host
-  down on purpose. The phase lacks a simultaneous outage, a drain and a member change in progress. It has run on 300 seeds, not 10,000.
+  down on purpose. The phase lacks a simultaneous outage, a drain and a member change in progress. It has run on 320 seeds, not 10,000.
 - The time to resume is not measured on a 3 x 7 cluster under load, and `bench` and `checks/promises` have no such fault. It is at least 10 s after the
   last start, and up to 20 s with an unreachable region. A replica consents only once it has executed its stored log.
 - `waiting_for` still names only the silent voter and the attestation. It does not say that a recovery quorum is pending, or which replica
