@@ -6,7 +6,7 @@ use std::path::Path;
 use zledger_client::api::OutcomeStatus::Settled;
 use zledger_testbed::{ReplicaName, get_default_link_conditions};
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
+use crate::support::{TIMEOUT, TestCluster, build_transfer, run_command, wait_until};
 
 /// Moves the signing key of the stopped `replica` to `directory`.
 fn move_signing_key(cluster: &TestCluster, replica: &ReplicaName, directory: &Path) {
@@ -63,7 +63,12 @@ async fn operator_sets_and_clears_the_recovery_quorum_of_one_region() {
         let error = cluster.run_failing(&format!("admin recovery-quorum {arguments}")).await;
         assert!(error.contains(expected), "{error}");
     }
-    cluster.run_json("admin recovery-quorum set sg 6").await;
+    let output = run_command(cluster.get_directory(), "admin recovery-quorum set sg 6").await;
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{warnings}");
+    for expected in ["still needs every voter", "replicas [0] count toward no recovery quorum"] {
+        assert!(warnings.contains(expected), "{warnings}");
+    }
     let settings = cluster.run_json("admin show").await;
     assert_eq!(settings["sg"]["recovery_quorum"], 6);
     assert!(settings["fra"]["recovery_quorum"].is_null());
