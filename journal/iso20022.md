@@ -72,7 +72,8 @@ for a hold that leaves a region at version 1 and is credited at version 2.
 
 A transfer now has up to 560 bytes, and had about 200. From the constants: a range of parcels is at
 most 128 KiB and one parcel of 140 KiB, against a limit of 1 MiB; a round of the batcher is at most
-about 24,000 transfers or 13.4 MB, against a frame of 16 MiB.
+about 24,000 transfers or 13.4 MB, against a frame of 16 MiB. The pacer's quota later rose to 65,536 holds, and a test
+built a block of over 29 MB, which no follower would have read. A round now takes no further delivery after 4 MiB.
 
 ## Placeholders and duplicates
 

@@ -33,6 +33,9 @@ use super::{AssignedPositions, Delivery, Submission, SubmitError};
 /// A round takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
 const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
+/// A round takes no further delivery once it has this many bytes of them. With its requests, a block
+/// then fits a frame between replicas, which has 16 MiB.
+const ROUND_DELIVERY_BYTES: usize = 4 << 20;
 /// One delivery batch executes while the next commits. A third would wait, and local requests
 /// behind it.
 const MAX_UNEXECUTED_DELIVERY_BATCH_COUNT: usize = 2;
@@ -466,8 +469,14 @@ impl Batcher {
         if !self.controls.items.is_empty() || !self.can_propose_delivery_batch() {
             return Vec::new();
         }
-        std::iter::from_fn(|| self.deliveries.pop_if(|weight| self.pacer.try_spend(weight)))
-            .collect()
+        let (mut deliveries, mut byte_count) = (Vec::new(), 0);
+        while byte_count < ROUND_DELIVERY_BYTES
+            && let Some(delivery) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+        {
+            byte_count += delivery.bytes.len();
+            deliveries.push(delivery);
+        }
+        deliveries
     }
 
     fn can_take_submissions(&self) -> bool {

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use zledger_geo::DrainDemand;
 use zledger_types::{
     AccountId, AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Amount, BankId,
     CredentialId, HoldBatch, MemberChange, NumberedHold, PaymentDetails, PaymentKey, PaymentOrigin,
-    ProtocolVersion, Reference, Transfer, TransferId,
+    PaymentType, ProtocolVersion, Reference, Transfer, TransferId,
 };
 
 use super::*;
@@ -90,6 +91,52 @@ fn leader_refuses_a_local_deadline_that_it_cannot_decide() {
         let round = batcher.build_round(LAST_HEIGHT + 1, NOW);
         assert_eq!(round.blocks[0].requests.is_empty(), is_refused, "{region}, {deadline_ms}");
     }
+}
+
+/// A burst of arrivals raises the pacer's quota to 65,536 holds, which can have 36 MB.
+#[test]
+fn round_of_large_holds_fits_a_frame_between_replicas() {
+    let get_account = |region| AccountId::new(RegionId(region), BankId(1), 1).unwrap();
+    let longest_id = "𠮷".repeat(35);
+    let payment = PaymentDetails {
+        payment_type: PaymentType::Customer,
+        end_to_end_id: longest_id.clone(),
+        instruction_id: Some(longest_id.clone()),
+        transaction_id: Some(longest_id),
+        uetr: Some([1; 16]),
+        digest: [1; 8],
+        rejection_code: None,
+        origin: None,
+        summary: None,
+    };
+    let transfer = Transfer {
+        id: TransferId([1; 16]),
+        debit_account: get_account(1),
+        credit_account: get_account(0),
+        amount: Amount::new(1).unwrap(),
+        currency: "JPY".parse().unwrap(),
+        reference: Some(Box::new(Reference::Payment(Box::new(payment)))),
+        deadline_ms: None,
+    };
+    let holds = HoldBatch { transfers: vec![transfer; 256], ..Default::default() };
+    let (delivery, delivery_count) =
+        (Delivery::new(&Command::DeliverHolds(RegionId(1), holds), usize::MAX), 256);
+    let mut batcher = create_batcher();
+    (0..delivery_count).for_each(|_| batcher.push_delivery(delivery.clone()));
+    for arrival_count in [0, 10_000_000] {
+        batcher.pacer.record_demand(DrainDemand { arrival_count, is_send_limited: false });
+    }
+    batcher.advance_time(NOW, LAST_HEIGHT);
+    let mut taken_count = 0;
+    for height in LAST_HEIGHT + 1..LAST_HEIGHT + 20 {
+        let now = Now { monotonic_us: height * 50_000, ..NOW };
+        batcher.advance_time(now, height - 1);
+        let deliveries = batcher.build_round(height, now).deliveries;
+        let byte_count = deliveries.len() * delivery.bytes.len();
+        assert!(byte_count < 8 << 20, "block {height} has {byte_count} bytes of deliveries");
+        taken_count += deliveries.len();
+    }
+    assert_eq!(taken_count, delivery_count);
 }
 
 #[test]
