@@ -116,3 +116,9 @@ with a prototype of a second lane.
 | The same with 74 MB, on later builds: under load; idle | | 7.5; 7.9 Mbit/s |
 
 So the misconfigured link still misses 80%. In the run under load, the host's noise held the pacers at their floor for half of the drain.
+
+## The backoff on an overloaded runtime
+
+One redial took 53 s on a loaded machine, and left no trace. One cause was found by reading: the backoff counted 16 dial intervals, and a late timer
+stretches each to 2 s. Handshakes that fail for lack of CPU start both, so the known leader was dialled every 17 to 40 s. The backoff is now 1.6 s of
+time. That this was the cause of the 53 s is not shown.

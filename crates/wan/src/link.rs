@@ -8,6 +8,7 @@
 
 mod attempts;
 mod detour;
+mod dial_schedule;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,26 +28,12 @@ use crate::tunnel::TunnelReceiver;
 use crate::{EventHandler, LinkStatistics, PriorityClass, Standing, WanEvent};
 use attempts::Attempts;
 use detour::{Detour, DetourChange};
+use dial_schedule::{DIAL_INTERVAL, DialRound, DialSchedule, compute_dial_delay};
 
-/// Without a session, the last known leader is dialled this often. Attempts overlap, because the
-/// retransmission timer of a single attempt backs off to seconds.
-const DIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// All other replicas are dialled at every fourth interval.
-const INTERVALS_PER_SWEEP: u64 = 4;
-/// Every replica gets an [`AttemptKind::Long`] attempt in each such period without a session. They
-/// take turns, because the queue of a narrow link would drop all but the first of a burst.
-const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
-/// A timer that is later than this shows that the runtime is short of CPU.
-const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
-/// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
-const DIAL_PAUSE_FACTOR: u32 = 20;
-const MAX_DIAL_PAUSE: Duration = Duration::from_secs(2);
 /// A remote leader without a session dials each replica five times within this period.
 const DIALLED_WINDOW: Duration = Duration::from_secs(2);
 /// Dialling backs off once the peer's attempts have arrived in this many seconds without a session.
 const BACKOFF_THRESHOLD_SECONDS: u32 = 5;
-/// Short attempts then go only to the last known leader, at every such number of intervals.
-const INTERVALS_PER_BACKOFF_DIAL: u64 = 16;
 /// The backoff ends when no attempt has arrived for this long. It spans two long attempts.
 const BACKOFF_EXPIRY: Duration = Duration::from_secs(25);
 
@@ -152,9 +139,7 @@ pub(crate) struct Link {
     /// Whether `session` began with a retired replica. The link keeps dialling the others then.
     is_peer_retired: bool,
     attempts: Attempts,
-    elapsed_dial_intervals: u64,
-    next_long_dial: Instant,
-    long_dial_count: usize,
+    dial_schedule: DialSchedule,
     last_leader: Option<u8>,
     detour: Detour,
 }
@@ -176,9 +161,7 @@ impl Link {
             inbox: Inbox::Deliver,
             is_peer_retired: false,
             attempts: Attempts::new(peer.clone()),
-            elapsed_dial_intervals: 0,
-            next_long_dial: Instant::now(),
-            long_dial_count: 0,
+            dial_schedule: DialSchedule::new(Instant::now()),
             last_leader: None,
             detour: Detour::new(peer.clone(), receiver, tunnelled),
             peer,
@@ -220,7 +203,7 @@ impl Link {
                 _ = directory.changed() => self.recheck_standing(),
                 due = dial_timer.tick(), if !has_session => {
                     // The first tick after a session is late because it was not polled.
-                    if self.elapsed_dial_intervals > 0 {
+                    if self.dial_schedule.has_started() {
                         dial_timer.reset_after(compute_dial_delay(due.elapsed()));
                     }
                     self.dial_replicas(term);
@@ -242,22 +225,10 @@ impl Link {
 
     fn dial_replicas(&mut self, term: u64) {
         let now = Instant::now();
-        if self.elapsed_dial_intervals == 0 {
-            self.next_long_dial = now + LONG_DIAL_INTERVAL / 2;
-        }
-        let is_due = |period| self.elapsed_dial_intervals.is_multiple_of(period);
-        let (is_sweep, is_leader_due) = match self.handle.0.lock().arrivals.requires_backoff(now) {
-            true => (false, is_due(INTERVALS_PER_BACKOFF_DIAL)),
-            false => (is_due(INTERVALS_PER_SWEEP), true),
-        };
-        self.elapsed_dial_intervals += 1;
+        let requires_backoff = self.handle.0.lock().arrivals.requires_backoff(now);
         let replicas = self.peer.directory.borrow().replicas.clone();
-        let mut long_index = None;
-        if now >= self.next_long_dial && !replicas.is_empty() {
-            self.next_long_dial = now + LONG_DIAL_INTERVAL / replicas.len() as u32;
-            long_index = Some(self.long_dial_count % replicas.len());
-            self.long_dial_count += 1;
-        }
+        let DialRound { is_sweep, is_leader_due, long_index } =
+            self.dial_schedule.start_round(now, replicas.len(), requires_backoff);
         for (index, (replica, target)) in replicas.into_iter().enumerate() {
             let is_long = long_index == Some(index);
             if is_long || is_sweep || is_leader_due && self.last_leader == Some(replica) {
@@ -364,7 +335,7 @@ impl Link {
     fn reset_link(&mut self, reason: &SessionError) {
         self.end_session(reason);
         self.attempts.start_epoch();
-        self.elapsed_dial_intervals = 0;
+        self.dial_schedule.restart();
         self.handle.0.lock().arrivals.second_count = 0;
     }
 
@@ -407,28 +378,9 @@ impl Link {
     }
 }
 
-/// Returns the time until the next dial, given the `lateness` of the timer for this one.
-///
-/// Without a pause, attempts pile up on an overloaded runtime until each takes longer than its
-/// timeout, and the overload sustains itself. See `journal/narrow-links.md`.
-fn compute_dial_delay(lateness: Duration) -> Duration {
-    if lateness <= MAX_TIMER_LATENESS {
-        return DIAL_INTERVAL - lateness;
-    }
-    (lateness * DIAL_PAUSE_FACTOR).min(MAX_DIAL_PAUSE)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_late_timer_delays_the_next_dial() {
-        for (lateness_ms, expected_ms) in [(0, 100), (20, 80), (50, 1000), (60_000, 2000)] {
-            let delay = compute_dial_delay(Duration::from_millis(lateness_ms));
-            assert_eq!(delay, Duration::from_millis(expected_ms));
-        }
-    }
 
     #[test]
     fn only_lasting_arrivals_cause_a_backoff() {
