@@ -146,3 +146,10 @@ Two cases remain, and neither was changed:
 - **A narrow link.** At 1 Mbit/s a process test built a backlog beside an idle detour. Probes do not queue behind holds, so the round trip stays low
   and the link `connected`. The simulator has no link rates, and cannot show it. The backlog's age is no safe trigger: every drain has an old backlog, and a
   detour has at most 45% of a link's rate. It needs a comparison of the two paths' measured rates, and a rule for returning to a link that carries no load.
+
+## One end activated
+
+Seed 12007353 at 5c44d971 never completed a proof. Its link was cut while the destination had activated version 4 and the source had not. The
+destination no longer routed its event, and the source took no detour, so the proof lacked the credit for the whole outage, although it has it before
+and after the activation. The event is now routed until the latest checkpoint has a version-4 head of the other end. A ledger that began at version 4
+never routes it. Replying by the path of the call was rejected: a call carries no payment and is always routed, so it shows nothing about its sender.
