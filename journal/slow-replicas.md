@@ -94,6 +94,7 @@ the deadline, so a late election was not reported as a timeout.
 
 - Clients of a leader that hands over for its disk wait for two of its syncs once, 1.1 s above, as in 0.3.0. Its
   successor sends it no more blocks until it has acknowledged the first.
-- Followers that slow down over 0.5 s after an idle leader can still get a needless handover. The next signing point is up
-  to 1 s away, so the leader's 2 s end before their wait reaches a quarter of its own.
+- Followers that slow down over 1.5 s after the leader can still get a handover, since their wait is then under a quarter of
+  its 2 s. Beside an idle leader that began at 0.5 s, because the next signing point is up to 1 s away, and a script reproduced it at
+  1.4 s. A handover now needs the fast commit of an entry from the last quarter, which delays an idle leader's by up to 0.5 s.
 - A request times out after 3 s, so at syncs of 4 s clients learn an outcome only from a resend.

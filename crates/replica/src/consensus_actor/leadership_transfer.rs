@@ -167,8 +167,9 @@ impl HandoverState {
         fitness.is_stalled |=
             own.is_stalled && self.stall_excess_us < MAX_SYNCS_PER_STEP * latency_us;
         let write_latency_us = latency_us.max(self.commit_latency.get_latency_us());
-        fitness.has_slow_disk =
-            own.has_slow_disk && !self.detector.is_slower_than(write_latency_us);
+        fitness.has_slow_disk = own.has_slow_disk
+            && !(self.detector.is_slower_than(write_latency_us)
+                && self.commit_latency.has_sample_since(self.detector.get_evidence_start_us()));
         fitness.is_starved = if own.is_starved {
             !self.is_starved_alone(now_us)
                 || !follower.starvation.is_some_and(|it| it.is_healthy_beside(&self.starvation))

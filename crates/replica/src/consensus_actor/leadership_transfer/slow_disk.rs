@@ -4,7 +4,8 @@
 //! entry at a time, how long its own write took with how long the commit took. If all disks are
 //! slow, the commit is as slow, and nobody hands over. The followers may have slowed down just after
 //! that commit, so the successor and the latest commit must also be faster
-//! [now](SlowDiskDetector::is_slower_than).
+//! [now](SlowDiskDetector::is_slower_than), in a [recent](SlowDiskDetector::get_evidence_start_us)
+//! write.
 
 use zledger_consensus::Status;
 
@@ -41,6 +42,13 @@ pub(super) struct SlowDiskDetector {
 impl SlowDiskDetector {
     pub fn is_slower_than(&self, follower_latency_us: u64) -> bool {
         is_much_slower(self.latency_us, follower_latency_us)
+    }
+
+    /// Returns the time from which a fast commit shows that the followers have not slowed down too.
+    /// After it, a pending commit is too young to count as slow at the end of [`SLOW_PERIOD_US`].
+    pub fn get_evidence_start_us(&self) -> u64 {
+        let start_us = self.slow_since_us.or(self.sample.as_ref().map(|it| it.appended_at_us));
+        start_us.map_or(0, |it| it + SLOW_PERIOD_US - SLOW_PERIOD_US / LATENCY_FACTOR)
     }
 
     /// Takes the current status, and returns whether the leader should hand over.
