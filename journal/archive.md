@@ -102,3 +102,9 @@ It needs state roots (`verified-snapshots.md`), and conflicts with checks that r
 - The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
 - A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them.
 - `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair.
+
+## The creation time of a rebuilding replica
+
+Seed 12008723 at 5c44d971 stopped a replica with an archive timeout. Its `creation-time` file and its derived files were both damaged, so the consensus
+actor read block 1 from the archive, on its own thread. It now uses the log loader, like its other reads of old entries, and ignores consensus messages
+until the block arrives, because it cannot tell whether they are of another cluster.

@@ -162,8 +162,11 @@ suspected, but was right. The region's three clocks had disagreed since its firs
 and the writer waited for the creation time: no record existed. It now records a creation time of 0, which sorts before every
 other, so the first block with a time supersedes it. A restore took that 0 for another cluster, and now compares only the entry.
 Copying the time from the previous record was rejected: before a foreign log is identified, its index would be recorded as this
-cluster's. Two cases therefore still depend on a block with a time. Directories of an earlier cluster are not detected before it,
-and a record with a time does not advance if release 0.3 creates the cluster again or an attestation discards every such block.
+cluster's. Directories of an earlier cluster are therefore not detected before a block has a time.
+
+A record with a time then still blocked the records without one, if release 0.3 had created the cluster again or an attestation had discarded
+every block with a time. A script with such a record lost a committed entry in a rollback. An entry without a time now replaces a record of a lower
+term and index, which is how a start already compared them. It names only blocks that were searched for a time, so a restart cannot erase the time.
 
 `--format new` had the same hole: after a reboot it counted as a disk that may be current. It is now always behind until every
 other voter reports term 0. It then becomes unverified, where 0.3 made it proven if it had found a marker. Proof would skip the

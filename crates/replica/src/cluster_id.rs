@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zledger_consensus::Entry;
@@ -21,6 +22,8 @@ const FILE_NAME: &str = "creation-time";
 
 pub(crate) struct ClusterId {
     creation_time_ms: OnceLock<u64>,
+    /// The last committed block that was searched for the creation time.
+    searched_height: AtomicU64,
     /// The time in the file.
     stored_time_ms: Mutex<Option<u64>>,
     /// The creation time of each replica whose latest message had another one.
@@ -31,6 +34,7 @@ impl ClusterId {
     pub fn load(disk: &dyn Disk) -> Self {
         Self {
             creation_time_ms: OnceLock::new(),
+            searched_height: AtomicU64::new(0),
             stored_time_ms: Mutex::new(Self::load_stored_time(disk)),
             other_times_ms: Mutex::default(),
         }
@@ -62,6 +66,17 @@ impl ClusterId {
     /// Returns `None` until a block with a time is known to be committed.
     pub fn get_creation_time_ms(&self) -> Option<u64> {
         self.creation_time_ms.get().copied()
+    }
+
+    /// Returns the last searched block. If [`Self::get_creation_time_ms`] returns `None` afterwards,
+    /// no block up to it has a time.
+    pub fn get_searched_height(&self) -> u64 {
+        self.searched_height.load(Ordering::Acquire)
+    }
+
+    /// Call it after the block at `height` was observed.
+    pub fn set_searched_height(&self, height: u64) {
+        self.searched_height.store(height, Ordering::Release);
     }
 
     /// Takes committed entries, in order from index 1, until the creation time is known.

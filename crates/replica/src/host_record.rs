@@ -98,6 +98,14 @@ impl CommittedEntry {
         Some(Self { creation_time_ms, term, index })
     }
 
+    /// Returns whether this entry replaces `recorded`. A history without a time that is longer than
+    /// the recorded one cannot be its prefix, so the recorded one was given up.
+    fn supersedes(self, recorded: Self) -> bool {
+        let creation_time_ms =
+            if self.creation_time_ms == 0 { 0 } else { recorded.creation_time_ms };
+        self > Self { creation_time_ms, ..recorded }
+    }
+
     /// Returns whether `log`, which ends at `last_index`, is older than this entry. A log of
     /// unknown `creation_time_ms` is taken to be of the same cluster.
     pub(crate) fn is_after_log(
@@ -158,11 +166,12 @@ impl HostRecord {
     /// Records `entry`, unless the record is later. After a failure, only a sync tries again.
     pub fn advance(&self, entry: CommittedEntry, must_sync: bool, now_us: u64) {
         let mut state = self.state.lock();
+        let retained = state.entry.filter(|&recorded| !entry.supersedes(recorded));
         let is_due = match must_sync {
-            true => Some(entry) > state.entry || state.has_unsynced_write,
-            false => Some(entry) > state.entry && state.error.is_none(),
+            true => retained.is_none() || state.has_unsynced_write,
+            false => retained.is_none() && state.error.is_none(),
         };
-        let entry = state.entry.map_or(entry, |recorded| recorded.max(entry));
+        let entry = retained.unwrap_or(entry);
         state.write_start_us = is_due.then_some(now_us);
         drop(state);
         if is_due {

@@ -40,11 +40,14 @@ impl Actor for HostRecordWriter {
         if must_sync {
             self.next_sync_us = now_us + SYNC_INTERVAL_US;
         }
-        let index = self.context.get_durable_commit_index();
+        // A region whose clocks disagree commits blocks without a time, from its first one on.
+        let searched_height = cluster_id.get_searched_height();
+        let (creation_time_ms, index) = match cluster_id.get_creation_time_ms() {
+            Some(time_ms) => (time_ms, self.context.get_durable_commit_index()),
+            None => (0, searched_height),
+        };
         // Until the replica has rejoined, the record decides whether its retained log is superseded.
         if health.get_identity().origin != DiskOrigin::RolledBack && index > 0 {
-            // A region whose clocks disagree commits blocks without a time, from its first one on.
-            let creation_time_ms = cluster_id.get_creation_time_ms().unwrap_or(0);
             let term = history.log.get_term(index)?;
             let entry = CommittedEntry { creation_time_ms, term, index };
             health.host_record.advance(entry, must_sync, now_us);

@@ -17,19 +17,30 @@ impl ConsensusActor {
         if cluster_id.get_creation_time_ms().is_none() && log.get_first_index() > 1 {
             cluster_id.adopt_stored_time();
         }
+        self.is_identification_pending = false;
         while cluster_id.get_creation_time_ms().is_none() {
-            let (status, index) = (self.consensus.get_status(), self.identified_height + 1);
+            let (status, index) =
+                (self.consensus.get_status(), cluster_id.get_searched_height() + 1);
             if index > status.commit_index.min(status.durable_index) {
                 break;
             }
-            // An installed replica has no stored time, but the headers of the archived blocks.
-            if index < log.get_first_index() && index <= history.get_height() {
+            if index >= log.get_first_index() {
+                cluster_id.observe_entries(&log.read_entries(index, index + 1, 0)?)?;
+            } else if index <= history.get_height() {
+                // An installed replica has no stored time, but the headers of the archived blocks.
                 let record = BlockRecord::decode(&history.files.blocks.records.read(index - 1)?)?;
                 cluster_id.observe_time(record.header.time_ms);
+            } else if self.log_loader.prepare_entries(index, log.get_first_index()) {
+                cluster_id.observe_entries(&self.log_loader.read_entries(
+                    index,
+                    index + 1,
+                    0,
+                )?)?;
             } else {
-                cluster_id.observe_entries(&log.read_entries(index, index + 1, 0)?)?;
+                self.is_identification_pending = true;
+                break;
             }
-            self.identified_height = index;
+            cluster_id.set_searched_height(index);
         }
         Ok(())
     }
@@ -40,6 +51,10 @@ impl ConsensusActor {
         creation_time_ms: Option<u64>,
         message: Message,
     ) {
+        // The sender may be of another cluster.
+        if self.is_identification_pending {
+            return;
+        }
         let cluster_id = &self.context.cluster_id;
         if cluster_id.admit_message(from, creation_time_ms) {
             self.consensus.handle_message(from, message);

@@ -95,8 +95,8 @@ pub struct ConsensusActor {
     reads: Reads,
     /// The last block that was passed to the executor.
     dispatched_height: u64,
-    /// The last block that was searched for the cluster's creation time.
-    identified_height: u64,
+    /// Whether the search for the cluster's creation time waits for an archived block.
+    is_identification_pending: bool,
     /// The payload size of the last block that this replica proposed.
     proposed_bytes: usize,
     /// The last height and the payload size of each dispatch that is not yet executed.
@@ -139,7 +139,7 @@ impl ConsensusActor {
             prefetch_cache: PrefetchCache::default(),
             submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
-            identified_height: 0,
+            is_identification_pending: false,
             proposed_bytes: 0,
             unexecuted: VecDeque::new(),
             unexecuted_bytes: 0,
