@@ -105,9 +105,13 @@ fn main() -> ExitCode {
         threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut counts, mut sizes, mut failure_count) = (Counts::default(), BTreeMap::new(), 0);
+    let mut reaching_seed_counts = vec![0; Counter::ALL.len()];
     let ControlFlow::Continue(()) = run_seeds(seeds, &options, thread_count, |report| {
         let (seed, seconds) = (report.seed, report.elapsed_us as f64 / 1e6);
         counts += &report.counts;
+        for (count, &counter) in reaching_seed_counts.iter_mut().zip(Counter::ALL) {
+            *count += u64::from(report.counts[counter] > 0);
+        }
         *sizes.entry(report.size).or_insert(0) += 1;
         if let Some(violation) = report.violation {
             failure_count += 1;
@@ -117,8 +121,8 @@ fn main() -> ExitCode {
         }
         ControlFlow::<std::convert::Infallible>::Continue(())
     });
-    for &counter in Counter::ALL {
-        println!("{:>12} {counter:?}", counts[counter]);
+    for (&counter, seed_count) in Counter::ALL.iter().zip(reaching_seed_counts) {
+        println!("{:>12} in {seed_count:>5} seeds {counter:?}", counts[counter]);
     }
     let seconds = start.elapsed().as_secs_f64();
     let seed_ms = 1000.0 * seconds * seed_count.min(thread_count as u64) as f64 / seed_count as f64;

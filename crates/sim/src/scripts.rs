@@ -1,5 +1,10 @@
 //! Scripted situations, which do not depend on the faults that a seed draws.
 
+mod creation_time;
+mod partial_activation;
+mod restored_vote;
+mod slow_disks;
+
 use zledger_consensus::DiskOrigin;
 use zledger_types::{ProtocolVersion, RegionId};
 
@@ -12,15 +17,33 @@ use crate::world::World;
 use crate::{Options, logs};
 
 /// Runs `script` on a cluster that has clients until the end of the safety phase, and no faults.
-fn run_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) {
+fn try_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) -> Verdict {
     let options = Options { changes_members: Some(false), loses_regions: Some(false), ..options };
-    let verdict = logs::capture_logs(seed, false, || {
+    logs::capture_logs(seed, options.is_verbose, || {
         let mut world = World::new(seed, &options);
         world.scenario.trigger_probability = 0.0;
         world.start_cluster();
         script(&mut world)
-    });
-    assert_eq!(verdict, Ok(()), "seed {seed}");
+    })
+}
+
+fn run_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) {
+    assert_eq!(try_script(seed, options, script), Ok(()), "seed {seed}");
+}
+
+/// Records local transfers until every voter of `region` has removed its present blocks.
+fn archive_present_blocks(world: &mut World, region: RegionId) -> Verdict {
+    let end_us = world.now_us + 120 * SECOND_US;
+    let (replicas, height) = (world.list_voters(region), world.checker.get_height(region));
+    while !world.is_true_on(&replicas, |status| status.storage.first_local_height > height) {
+        assert!(world.now_us < end_us, "block {height} is not removed");
+        for _ in 0..10 {
+            let operation = world.draw_local_write(region);
+            world.require_operation(region, None, operation);
+        }
+        world.wait_for_replies("the local transfers are recorded")?;
+    }
+    Ok(())
 }
 
 /// Seven connected regions keep waking each other, which must not make their timers exact.
@@ -109,50 +132,14 @@ fn replacement_starts_after_the_last_resolution_is_archived() {
         world.run_until(world.scenario.safety_end_us)?;
         world.run_recovery()?;
         assert!(world.coverage.has_reached(Counter::Release));
-        let (region, end_us) = (RegionId(0), world.now_us + 120 * SECOND_US);
+        let region = RegionId(0);
         let (replicas, height) = (world.list_voters(region), world.checker.get_height(region));
-        while !world.is_true_on(&replicas, |status| status.storage.first_local_height > height) {
-            assert!(world.now_us < end_us, "block {height} is not removed");
-            for _ in 0..10 {
-                let operation = world.draw_local_write(region);
-                world.require_operation(region, None, operation);
-            }
-            world.wait_for_replies("the local transfers are recorded")?;
-        }
+        archive_present_blocks(world, region)?;
         world.kill_process(replicas[2]);
         world.machines[replicas[2]].format_disk(DiskOrigin::Replaced, [0; 16]);
         world.run_recovery()?;
         assert!(world.coverage.has_reached(Counter::SnapshotInstalled));
         assert!(world.is_true_on(&replicas, |status| status.storage.first_local_height > height));
         Ok(())
-    });
-}
-
-/// No block has a time while no majority of the clocks agrees, so the cluster has no creation time.
-#[test]
-fn rollback_of_a_region_without_a_creation_time_is_detected() {
-    let options = Options { size: Some((1, 3)), outage_hours: Some(0), ..Options::default() };
-    run_script(8, options, |world| {
-        let region = RegionId(0);
-        let replicas = Vec::from_iter(world.list_replicas(region));
-        for (&address, offset_ms) in replicas.iter().zip([0, 3_600_000, 7_200_000]) {
-            world.machines[address].clock_offset_ms = offset_ms;
-        }
-        world.scenario.safety_end_us = 20 * SECOND_US;
-        world.run_until(3 * SECOND_US)?;
-        let copied_height = world.checker.get_height(region);
-        world.prepare_region_rollback(region, 6 * SECOND_US);
-        world.run_until(6 * SECOND_US - 1)?;
-        assert!(world.checker.get_height(region) > copied_height);
-        assert_eq!(world.checker.find_highest_unix_ms(region), 0);
-        world.run_until(7 * SECOND_US + SECOND_US / 2)?;
-        assert!(world.coverage.has_reached(Counter::RegionRollback));
-        assert!(world.is_true_on(&replicas, |status| {
-            let damage = status.storage.last_damage.as_ref();
-            status.leader.is_none() && damage.is_some_and(|cause| cause.contains("older copy"))
-        }));
-        world.run_until(world.scenario.safety_end_us)?;
-        replicas.iter().for_each(|&address| world.machines[address].clock_offset_ms = 0);
-        world.run_recovery()
     });
 }

@@ -250,7 +250,7 @@ impl World {
         self.schedule_event(self.now_us + delay_us, Event::Start(address));
     }
 
-    fn create_activation(&mut self) -> Operation {
+    pub fn create_activation(&mut self) -> Operation {
         self.create_command(AdminAction::ActivateProtocolVersion(NEW_VERSION))
     }
 }

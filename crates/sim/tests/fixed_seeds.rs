@@ -89,11 +89,6 @@ fn vote_with_restored_disk_is_caught() {
 }
 
 #[test]
-fn vote_with_restored_region_is_caught() {
-    assert_caught(InjectedBug::VoteWithRestoredRegion, Property::Verifiability);
-}
-
-#[test]
 fn third_machine_image_beside_a_recovery_quorum_is_caught() {
     assert_caught(InjectedBug::ThirdMachineImage, Property::Durability);
 }

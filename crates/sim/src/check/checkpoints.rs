@@ -25,7 +25,7 @@ impl Checker {
         checkpoints.rev().take_while(is_covering).last().map(|checkpoint| checkpoint.number)
     }
 
-    pub(super) fn get_checkpoint(&self, number: u64) -> Option<&Checkpoint> {
+    pub fn get_checkpoint(&self, number: u64) -> Option<&Checkpoint> {
         self.checkpoints.get(number.checked_sub(1)? as usize).map(|(checkpoint, _)| checkpoint)
     }
 
