@@ -164,7 +164,7 @@ impl World {
         let mask = self.random.choose_item(&[bit, !bit, !bit]);
         file.write_at(offset as u64, &[bytes[offset] ^ mask])?;
         self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
-        machine.has_flipped_bit = true;
+        machine.bit_flip_count += 1;
         if is_primary {
             (machine.has_corrupt_log, machine.recovery_state) = (true, RecoveryState::DataLost);
         }

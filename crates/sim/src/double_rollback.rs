@@ -85,7 +85,7 @@ impl World {
         self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
             machine.recovery_state != RecoveryState::DataLost
                 && machine.disk_fault.is_none()
-                && !machine.has_flipped_bit
+                && machine.bit_flip_count == 0
         })
     }
 }

@@ -52,8 +52,11 @@ pub(crate) struct Machine {
     pub outbox_wait_count: Arc<AtomicU64>,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
-    /// Whether any file, or one that is not derived, has ever had a bit flipped.
-    pub has_flipped_bit: bool,
+    /// The number of bytes, in any file, that have had bits flipped.
+    pub bit_flip_count: u32,
+    /// The replica's term when it last failed on a damaged file.
+    pub corruption_failure_term: Option<u64>,
+    /// Whether a file that is not derived has ever had a bit flipped.
     pub has_corrupt_log: bool,
     /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
     has_destroyed_sector: bool,
@@ -91,7 +94,8 @@ impl Machine {
             has_reported_fault: false,
             outbox_wait_count: Arc::default(),
             disk_fault: None,
-            has_flipped_bit: false,
+            bit_flip_count: 0,
+            corruption_failure_term: None,
             has_destroyed_sector: false,
             attested_height: None.into(),
             has_corrupt_log: false,
@@ -130,7 +134,7 @@ impl Machine {
     }
 
     pub fn has_damaged_file(&self) -> bool {
-        self.has_flipped_bit || self.has_destroyed_sector || self.has_reported_fault
+        self.bit_flip_count > 0 || self.has_destroyed_sector || self.has_reported_fault
     }
 
     pub fn has_failed_process(&self) -> bool {
@@ -278,6 +282,9 @@ impl World {
             }
             None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);
+                let term = machine.process.as_ref().map(|it| it.replica.service.get_status().term);
+                let failure_term = &mut self.machines[address].corruption_failure_term;
+                *failure_term = term.or(*failure_term);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),
         }

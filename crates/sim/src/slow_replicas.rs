@@ -105,24 +105,28 @@ impl World {
         Ok(true)
     }
 
+    /// The scrub can still find a bit that was flipped in the safety phase. A leader that fails on it
+    /// before it loses its term repeats the check, at most once for each flip on its machine.
     fn require_stable_leader(&mut self, region: RegionId, voters: &[Address]) -> Verdict {
-        let (leader, term) = self.wait_for_leader(region)?;
-        // The scrub can still find a bit that was flipped in the safety phase. The leader then
-        // restarts, which only such a fault excuses, and the check is repeated.
-        let get_incarnation = |world: &Self| {
-            world.machines[leader].process.as_ref().map(|it| it.replica.service.get_incarnation())
-        };
-        let incarnation = get_incarnation(self);
-        let (sync_us, end_us) = (self.draw_sync_us(), self.now_us + 30 * SECOND_US);
-        // The followers slow down just after they have committed the leader's first slow write.
-        self.slow_down_disks(&[leader], sync_us, end_us);
-        self.wait_for_block(region, 2 * SECOND_US)?;
-        self.slow_down_disks(voters, sync_us, end_us);
-        self.run_until(end_us + SECOND_US)?;
-        if self.machines[leader].has_flipped_bit && get_incarnation(self) != incarnation {
+        let mut retry_counts = HashMap::<Address, u32>::new();
+        let (term, sync_us) = loop {
+            let (leader, term) = self.wait_for_leader(region)?;
+            let (sync_us, end_us) = (self.draw_sync_us(), self.now_us + 30 * SECOND_US);
+            // The followers slow down just after they have committed the leader's first slow write.
+            self.slow_down_disks(&[leader], sync_us, end_us);
+            self.wait_for_block(region, 2 * SECOND_US)?;
+            self.slow_down_disks(voters, sync_us, end_us);
+            self.run_until(end_us + SECOND_US)?;
+            let (machine, retry_count) =
+                (&self.machines[leader], retry_counts.entry(leader).or_default());
+            if machine.corruption_failure_term != Some(term)
+                || *retry_count == machine.bit_flip_count
+            {
+                break (term, sync_us);
+            }
+            *retry_count += 1;
             self.run_recovery()?;
-            return self.require_stable_leader(region, voters);
-        }
+        };
         self.require_term(region, term, &format!("every sync took {sync_us} us"))?;
         // Shorter election timeouts expire between two shares of CPU time.
         if self.scenario.settings.election_timeout_ms * MILLISECOND_US >= 3 * CPU_PERIOD_US {

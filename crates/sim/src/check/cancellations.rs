@@ -30,9 +30,20 @@ pub(super) struct Unsent {
     needs_confirmation: bool,
     /// The height of the last block that confirmed the region's head.
     confirmed_height: u64,
+    /// The height of the last block that set `needs_confirmation` while it was clear.
+    unconfirmed_height: u64,
 }
 
 impl Unsent {
+    fn set_head_confirmed(&mut self, is_confirmed: bool, height: u64) {
+        if is_confirmed {
+            self.confirmed_height = height;
+        } else if !self.needs_confirmation {
+            self.unconfirmed_height = height;
+        }
+        self.needs_confirmation = !is_confirmed;
+    }
+
     pub fn add_hold(&mut self, sequence: u64, version: ProtocolVersion) {
         let first_sequence = *self.open.get_or_insert(sequence);
         if sequence + 1 - first_sequence == MAX_CHANNEL_BATCH_SIZE as u64 {
@@ -106,7 +117,8 @@ impl Checker {
     pub(super) fn apply_activation(&mut self, region: RegionId, version: ProtocolVersion) {
         if self.get_version(region) < ProtocolVersion::V4 && version >= ProtocolVersion::V4 {
             let channels = self.channels[region.index()].iter_mut();
-            channels.for_each(|channel| channel.unsent.needs_confirmation = true);
+            let height = self.chains[region.index()].headers.len() as u64 + 1;
+            channels.for_each(|channel| channel.unsent.set_head_confirmed(false, height));
         }
         self.chains[region.index()].activated_version = version;
     }
@@ -118,11 +130,8 @@ impl Checker {
                 channels[peer.index()].unsent.send_limit = state.get_send_limit();
             }
             Control::SetHeadConfirmed(peer, is_confirmed) => {
-                let unsent = &mut channels[peer.index()].unsent;
-                unsent.needs_confirmation = !is_confirmed;
-                if is_confirmed {
-                    unsent.confirmed_height = self.chains[region.index()].headers.len() as u64 + 1;
-                }
+                let height = self.chains[region.index()].headers.len() as u64 + 1;
+                channels[peer.index()].unsent.set_head_confirmed(is_confirmed, height);
                 self.coverage.count_if(is_confirmed, Counter::HeadConfirmedAfterRestore);
             }
             _ => {}
@@ -197,14 +206,17 @@ impl Checker {
                 }
                 (RequestResult::TooLate(status), Some(record)) => {
                     self.coverage.count_if(status == Status::Held, Counter::CancellationTooLate);
-                    // Only a later confirmation makes a hold cancellable again.
+                    // A hold becomes cancellable again only if the channel became unconfirmed after
+                    // the request's start, and was then confirmed.
                     let is_final = match (record.outcome, hold) {
                         (Outcome::Held { sequence }, Some(hold))
                             if !self.was_restored(at.region) =>
                         {
                             let destination = hold.transfer.credit_account.region();
                             let channel = &self.channels[at.region.index()][destination.index()];
-                            channel.unsent.confirmed_height > at.height
+                            let Unsent { unconfirmed_height, confirmed_height, .. } =
+                                channel.unsent;
+                            unconfirmed_height.min(confirmed_height) > at.height
                                 || (!channel.can_cancel(sequence) && cancellation.is_none())
                         }
                         _ => true,

@@ -194,6 +194,7 @@ impl Checker {
         }
         self.chains[region.index()].balances.ignores_freezes = false;
         for command in &block.commands {
+            self.check_closure_command(region, command)?;
             match command {
                 Command::DeliverHolds(peer, _)
                 | Command::DeliverPackedHolds(peer, _)

@@ -98,6 +98,23 @@ impl Checker {
         }
     }
 
+    /// Only a peer's rollback justifies these commands, even if execution ignores them.
+    pub(super) fn check_closure_command(&self, region: RegionId, command: &Command) -> Verdict {
+        let peer = match command {
+            Command::DeliverFinalOutcomes(certified, ..)
+            | Command::Control(Control::RecordFinalHead(certified)) => certified.head.region,
+            Command::DeliverLateOutcomes(peer, ..) | Command::ApplyVerdict(peer, _) => *peer,
+            Command::Control(Control::RaiseAlarm(alarm)) if alarm.region != region => alarm.region,
+            _ => return Ok(()),
+        };
+        require!(
+            self.rolled_back_epochs.iter().any(|&(rolled_back, _)| rolled_back == peer),
+            Stability,
+            "region {region} committed {command:?}, but region {peer} was never rolled back"
+        );
+        Ok(())
+    }
+
     /// Returns whether `alarm` takes effect. Only a rollback or the simulator may cause one.
     pub(super) fn raise_alarm(
         &mut self,

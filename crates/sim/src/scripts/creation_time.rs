@@ -100,7 +100,7 @@ fn rebuilding_replica_waits_for_the_archive_to_find_the_creation_time() {
         let address = Address { region: REGION, replica: 2 };
         world.kill_process(address);
         let machine = &mut world.machines[address];
-        machine.has_flipped_bit = true;
+        machine.has_reported_fault = true;
         for name in ["creation-time", "derived-blocks.tree.start"] {
             let file = machine.disk.open(name).expect("the replica has written the file");
             file.write_at(0, &[0xff; 16]).expect("the disk has no faults");
