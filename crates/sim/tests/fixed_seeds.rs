@@ -11,12 +11,29 @@ const LOSS_SEEDS: Range<u64> = 300..380;
 /// Half of these roll the lost region back first, and few reach each way in which its holds end.
 const CLOSURE_SEEDS: Range<u64> = 380..500;
 const RECOVERY_QUORUM_SEEDS: Range<u64> = 500..520;
+/// The seeds of each round are this much higher than those of the previous one.
+const ROUND_SEED_OFFSET: u64 = 1000;
+/// A counter that one seed in a round reaches on average is missed by 1 schedule in 400.
+const MAX_ROUND_COUNT: u64 = 6;
 const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
 
 fn get_thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get).min(12)
 }
 
+fn run_passing_seeds(seeds: Range<u64>, options: &Options, counts: &mut Counts) {
+    let failure = run_seeds(seeds, options, get_thread_count(), |report| {
+        *counts += &report.counts;
+        match report.violation {
+            Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+            None => ControlFlow::Continue(()),
+        }
+    });
+    assert_eq!(failure.break_value(), None, "{options:?}");
+}
+
+/// Only one to four fixed seeds reach some counters, and any change of the schedule can make them
+/// miss. Further rounds of seeds then run, which must pass too.
 #[test]
 fn fixed_seeds_pass_and_reach_every_counter() {
     let mut counts = Counts::default();
@@ -26,23 +43,25 @@ fn fixed_seeds_pass_and_reach_every_counter() {
         Options { size: Some((3, 1)), changes_members: Some(false), ..with_losses.clone() };
     let with_recovery_quorum =
         Options { size: REFERENCE_SIZE, has_recovery_quorum: true, ..Options::default() };
-    for (seeds, options) in [
+    let groups = [
         (FIXED_SEEDS, Options::default()),
         (LOSS_SEEDS, with_losses),
         (CLOSURE_SEEDS, with_closures),
         (RECOVERY_QUORUM_SEEDS, with_recovery_quorum),
-    ] {
-        let failure = run_seeds(seeds, &options, get_thread_count(), |report| {
-            counts += &report.counts;
-            match report.violation {
-                Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
-                None => ControlFlow::Continue(()),
-            }
-        });
-        assert_eq!(failure.break_value(), None, "{options:?}");
+    ];
+    let mut unreached = Counter::ALL.to_vec();
+    for round in 0..MAX_ROUND_COUNT {
+        let offset = round * ROUND_SEED_OFFSET;
+        for (seeds, options) in &groups {
+            run_passing_seeds(seeds.start + offset..seeds.end + offset, options, &mut counts);
+        }
+        unreached.retain(|&counter| counts[counter] == 0);
+        if unreached.is_empty() {
+            return;
+        }
+        println!("round {round} has not reached {unreached:?}");
     }
-    let unreached: Vec<_> = Counter::ALL.iter().filter(|&&counter| counts[counter] == 0).collect();
-    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+    panic!("no seed reached {unreached:?}");
 }
 
 /// A replica that stops or panics does not count: the checker's own comparison must fail.
