@@ -14,7 +14,7 @@ Neither rejected option was built, so there are no figures for them.
 |---|---|---|
 | Upload each replica's segment files, and leave a stub for each | The log's own checksums and offsets stay valid | Segments end at different entries on each replica, so a region stores seven copies, and none is usable by another replica. A CRC does not stop an attacker who can write to the store |
 | The same, with a catalog in the replicated log | One copy per region | The catalog is a new ordered request and a new part of the state. An upload would depend on the leader |
-| **Logical objects of 128 sections** | Every replica builds the same bytes, so no coordination is needed. The state root already certifies each section's hash | An object must be encoded again, and archiving needs protocol version 2 |
+| **Logical objects of 128 sections** | Every replica builds the same bytes, so no coordination is needed. The state root already certifies each section's hash | An object must be encoded again, and archiving needs protocol version 4 |
 
 The third needs no durable state beyond the start of the local log. An object's name follows from a
 height through the local section list, and each page that is read is compared with the certified hash.
@@ -94,14 +94,26 @@ The script for the second row found another fault. Each new object postponed a r
 the time between two objects never archived or removed anything: replica 2 was still at height 1 when the others were at 3,170. A turn now
 ends before the next is scheduled.
 
-## Why users cannot select it
+## The scrub
 
-It needs state roots (`verified-snapshots.md`), and conflicts with checks that read every block:
+The scrub derives the indexes from the blocks. It first skipped all of that once any block was archived, so a forged page of the id index was never found, even for local blocks.
 
-- The scrub derives the id index, the resolutions and the activity indexes from all blocks. Once a block is archived it skips those comparisons, and verifies only checksums and headers.
-- The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
-- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them.
-- `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair.
+| Option | Objection |
+|---|---|
+| Read the whole archive in each pass | Four scans by seven replicas every five days: 650 MB/s for 10 TB (calculated) |
+| A certified sum of the keys' hashes in each section | The index is keyed with each replica's secret, and an editor can keep a public sum |
+| One complete pass among many | It delays the verification of the local files for its whole duration |
+| **Each pass takes the local blocks, and a sixteenth of the archived heights** | A deliberate edit of an old key is found after up to 16 passes of one process. A restart picks a random range. Checksums are still verified in each pass |
+
+If the archive fails, the pass drops its range and continues.
+
+The only voter of a region still confirms its snapshot by executing from block 1, through the archive. Its own signature of a root is no evidence.
+
+## Other conflicts
+
+- **Unreadable `log-start`.** Two copies that the device failed to read were removed like corrupt ones. After such a transient fault on every replica, none knew where its log began, and the region did not recover. A start now fails until a read succeeds.
+- **Retained logs.** A generation shares its earlier segments with the log, and archiving removed them. It now waits while a generation exists, and an installation then keeps the log's start.
+- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them, which only makes it more cautious.
 
 ## The creation time of a rebuilding replica
 

@@ -10,16 +10,15 @@ A new or wiped replica executed the whole log, a damaged byte in a derived file 
 |---|---|
 | A later block records the root, and `Head` is unchanged | Execution never waits for the hashing, and the readers of heads need no change |
 | A majority signs the root before it is recorded | A leader's own root, if wrong, would quarantine every correct replica |
-| The root is over logical pages, not files | File layouts can change, and the auditor computes `state`, `accounts` and `ids` with its own code |
+| The root is over logical pages, not files | File layouts can change, and the auditor computes `state` and `accounts` with its own code |
 | An installation gets a fresh capture, which the peers retain in memory | Stored snapshots are at different heights on each replica. Keeping one certified snapshot would cost a base write for every root |
 | The state is copied before the history | Only the state needs the peers to retain anything, and the history can resume |
 | An installed replica is marked as rolled back | Its stored commit index would otherwise count as a completed rejoin |
 | A replica ignores consensus while it waits for an offer | With most of the log, as after a restore, it rejoined first and then executed everything |
-| A range repair needs two equal copies, and no root | It also works at protocol version 1 and above the last root. The usual checksums and the scrub verify the result |
 
 ## The digest of ids
 
-The options were compared by reasoning, and only the last was built.
+The first design let a root commit to the ids. Its options were compared by reasoning, and only the last was built.
 
 | Option | Objection |
 |---|---|
@@ -32,7 +31,24 @@ The options were compared by reasoning, and only the last was built.
 
 Collision resistance comes from SHA-256: a supplier cannot omit, move or change a fingerprint. The fingerprint only selects the events that a lookup compares with the whole key, so a collision costs a read. It is public, so an installed index hashes it again with the replica's secret. A client can still search for ids with equal fingerprints, at about 2^32 hashes for a pair.
 
+### Why it was removed
+
+It was a second definition of what the index holds, and the two had already diverged. Each defect has a test that failed:
+
+| Defect | Effect |
+|---|---|
+| Sections lacked the secondary keys of ISO 20022 payments | An installed replica did not find a payment by its `TxId`, and would have paid its resend |
+| A flag in the identity said that the index hashes fingerprints | With an identity file from before the installation, the secret was right and the flag wrong. Every lookup missed, without a finding |
+
+Adding the secondary keys would have cost 8 bytes for each of them, and frozen their derivation in a certified hash, although every release so far has changed it.
+
+A section now has only the hashes of its entries and records, and the installer passes each block to the function that execution calls after a block. There is no fingerprint, no flag and
+no `ids` in a root, the auditor hashes no id, and no replica stores 8 bytes for each. The cost is that an installation decodes every block, and so reads the
+archive. That was the original objection, but the activity index reads all of it anyway. The installer does not hash the events again: each signer of the root did.
+
 ## Measurements
+
+This section's figures are those of the first design.
 
 A release build on a 32-core virtual machine with a load average of 60 to 100 from other jobs. CPU times and sizes are usable, and latencies are not.
 
@@ -75,15 +91,21 @@ The simulator's first 300 seeds with installation started 121 and completed 91, 
 - The auditor cannot start at a past root, and does not recompute `summary` and `sections`.
 - The effect of a root on the local p99, and of an installation on a drain, was not measured on a quiet machine. [age.md](age.md#replacing-a-replica) has an installation under normal load.
 
-## Why users cannot select it
+- `audit replay` refuses a start state with a stopped channel.
 
-`Settings::are_state_roots_enabled` is off, and with it sections, roots, installation and the archive.
+## Later conflicts
 
-- Sections have only request keys. An installed id index lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and its scrub reports the index as damaged. The digest of ids needs those keys first.
-- An installed snapshot has no trailer, because it is written before the files that the trailer would cover. A start compares only their last items, as for a snapshot of release 0.2.
-- The scrub reads sections verified, but does not derive them from the log.
-- `audit replay` refuses a start state with a stopped channel, and `AuditState` lacks the global base. No test compares the auditor's `closure` with a state root's, edits `REGION.state` between two runs, or reaches the quarantine for a wrong root through a replica: the state digest finds such an edit first.
+| With | Resolution |
+|---|---|
+| Fingerprints of snapshots | An installed snapshot had no trailer, because it precedes the files that a trailer covers. It is now copied with one at the end. Appending in place could destroy its last sector in a power loss, and restart an installation of days |
+| The drain | A capture could precede a heal by a second, and then hash the accounts and read the whole outbox in the drain. None is proposed during a large backlog, except every six hours. Sections and captures also wait for the end of the ramp after a drain |
+| Release plans | An installed replica compares the plans above its root, whose holds it has. It does not inherit a peer's finding about an earlier one. The test passed without a change |
+| Results of earlier releases | Sections hash them, so a replica that executes old blocks again must encode the same bytes, or be quarantined. It does for the fixtures of 0.1, 0.2 and 0.3 |
+| Diverged checkpoints | `AuditState` lacked whether the region has left them, so a replay from a root would have accepted a later approval of a readmission. Found by reading, and no test reaches it |
+| The outbox | A capture read its open batches unverified, so a foreign one quarantined the replica instead of rebuilding its files. Found by reading |
 
-`git show 3cea187:docs/operators/archive.md` and `recovery.md` have the operators' procedures for the archive and for readmission.
+The scrub does not derive the sections. A snapshot's trailer covers their tree, each root compares it with the majority's, and nothing is derived from them.
+
+`state_root_interval` no longer follows `snapshot_interval`. The process tests set that to 20, so none would have executed a log any more, as every region without a root does.
 
 The repair of a range of a derived file was removed. It trusted two equal copies, which two replicas restored from one wrong backup also are.

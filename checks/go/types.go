@@ -419,7 +419,6 @@ type certifiedStateRoot struct {
 	Height            uint64
 	State             tlog.Hash
 	Accounts          treeHead
-	IDs               tlog.Hash
 	Summary, Sections treeHead
 	Signatures        []signature
 }

@@ -147,12 +147,11 @@ def main() -> int:
     record = Record(arguments.seed)
     options = ("state_roots", "archive", "losses")
     record.options = [name for name in options if getattr(arguments, name)]
-    if arguments.state_roots:
-        os.environ["ZLEDGER_STATE_ROOTS"] = "1"  # The replicas inherit it.
     previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
     cluster = Cluster(
         arguments.binary.resolve(), directory / "cluster", arguments.replicas, previous_binary
     )
+    cluster.has_frequent_state_roots = arguments.state_roots
     try:
         asyncio.run(record_run(cluster, record, build_plan(arguments)))
     finally:

@@ -16,6 +16,7 @@ from .record import Json
 BANK_COUNT = 3
 # Small, so that replicas restart from snapshots and are killed while writing them.
 SNAPSHOT_INTERVAL = 2_000
+STATE_ROOT_OPTIONS = ("--state-root-interval", str(10 * SNAPSHOT_INTERVAL))
 START_TIMEOUT_SECONDS = 120
 COMMAND_TIMEOUT_SECONDS = 60
 ADMIN_TIMEOUT_SECONDS = 30
@@ -44,6 +45,7 @@ class Cluster:
         self.directory = directory
         self.binary = binary
         self.previous_binary = previous_binary
+        self.has_frequent_state_roots = False
         self._replica_count = replica_count
         self._process: asyncio.subprocess.Process | None = None
 
@@ -79,6 +81,7 @@ class Cluster:
                 *("--replicas", str(self._replica_count), "--banks", str(BANK_COUNT)),
                 *("--spares", "1"),
                 *("--snapshot-interval", str(SNAPSHOT_INTERVAL)),
+                *(STATE_ROOT_OPTIONS if self.has_frequent_state_roots else ()),
                 stdout=log,
                 stderr=log,
                 env=os.environ | {"LD_PRELOAD": str(library)},

@@ -214,6 +214,7 @@ impl Deployment {
             election_timeout_ms: DEFAULT_ELECTION_TIMEOUT_MS,
             overlap_rounds: false,
             snapshot_interval: None,
+            state_root_interval: None,
             min_available_bytes: None,
             scrub_bytes_per_second: None,
             archive: None,

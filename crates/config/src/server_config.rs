@@ -73,6 +73,10 @@ pub struct ServerConfig {
     /// value shortens a restart and writes more to disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot_interval: Option<u64>,
+    /// The work between state roots, in the same unit, if not the replica's default. Only blocks
+    /// below a root are archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_root_interval: Option<u64>,
     /// The free disk space below which new cross-region transfers are refused, if not 1 GiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_available_bytes: Option<u64>,

@@ -45,10 +45,6 @@ pub(crate) struct Identity {
     /// version, so that an older release refuses the directory before it reads anything else.
     #[serde(skip)]
     pub version: ProtocolVersion,
-    /// Whether the id index hashes fingerprints, as after an installation. Version 1 lacks it, so it
-    /// is stored in the byte after the encoding.
-    #[serde(skip)]
-    pub is_index_by_fingerprint: bool,
 }
 
 impl Format for Identity {
@@ -104,7 +100,6 @@ impl Identity {
             quarantine: None,
             unrecorded_attestation: None,
             version: ProtocolVersion::V1,
-            is_index_by_fingerprint: false,
         }
     }
 
@@ -176,7 +171,6 @@ impl Identity {
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         let encoding = self.encode();
         let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
-        bytes.push(self.is_index_by_fingerprint.into());
         assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
         bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
         let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
@@ -213,12 +207,7 @@ fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
     let decode = |encoding| {
         let version = ProtocolVersion::of_encoding(encoding);
-        let is_index_by_fingerprint = body.get(2 + length) == Some(&1);
-        Identity::decode(encoding).map(|identity| Identity {
-            version,
-            is_index_by_fingerprint,
-            ..identity
-        })
+        Identity::decode(encoding).map(|identity| Identity { version, ..identity })
     };
     // An intact copy of another format version is not damage, and must not be replaced.
     encoding.map(decode).transpose().map_err(io::Error::other)

@@ -180,7 +180,10 @@ impl Maintenance {
             || history.index.is_backlogged()
             || health.is_low_on_space();
         let cost = cost + self.activity.run_step(&self.context.history, is_paused)?;
-        let root_cost = self.roots.run_step(is_paused, &self.context, ports)?;
+        // No client needs the sections, so they and the next capture wait for the end of the ramp.
+        let is_ramping = !self.context.executor.get().is_idle
+            && self.ramp.get_percent(ports.now().monotonic_us, Priority::Low) < 100;
+        let root_cost = self.roots.run_step(is_paused || is_ramping, &self.context, ports)?;
         let is_busy = cost > 0
             || self.pause_end_us.is_some()
             || self.snapshot.is_some()

@@ -366,7 +366,6 @@ fn load_derived(
         let record = files.blocks.records.read(height - 1)?;
         Ok(ExecutedBlock::decode(&log.read_entries(height, height + 1, 0)?[0], &record).ok())
     };
-    // An installed snapshot has no fingerprint either, and the log may then start after height 1.
     let compares_blocks = !snapshot.has_fingerprint() && log.get_first_index() == 1;
     if compares_blocks {
         files.verify_last_items(read_block)?;

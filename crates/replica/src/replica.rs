@@ -13,7 +13,7 @@ use zledger_types::{Genesis, MemberSet, Now, Signer};
 use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::context::Context;
-use crate::history::{History, KeyHasher};
+use crate::history::History;
 use crate::installation::Probe;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
@@ -29,6 +29,7 @@ use crate::{
 };
 
 /// What a replica starts from.
+#[derive(Clone)]
 pub struct ReplicaConfig {
     /// The trust root.
     pub genesis: Arc<Genesis>,
@@ -93,7 +94,6 @@ impl<P: Ports> Replica<P> {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
             Some(Suspension::Quarantine(_) | Suspension::UnreadableIdentity) => (None, None),
-            None if !config.settings.are_state_roots_enabled => (None, None),
             None => (
                 None,
                 Probe::start(&disk, consensus.get_recovery_state(), ledger.height())?
@@ -108,8 +108,6 @@ impl<P: Ports> Replica<P> {
             directory_id: hash_leaf(&health.get_identity().index_secret),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
-        let (hasher, cache_weight) =
-            (KeyHasher::new(&health.get_identity()), settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
         let mut clock =
             RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
@@ -145,8 +143,8 @@ impl<P: Ports> Replica<P> {
                 log,
                 files,
                 index,
-                hasher,
-                cache_weight,
+                &health.get_identity().index_secret,
+                settings.block_cache_weight,
                 ledger.get_view(),
             ),
             archive,

@@ -5,6 +5,7 @@
 //! with the header chain, whose end the replica has compared with a certified head. The
 //! other derived files are compared with those blocks, or with a root that the head covers.
 
+mod coverage;
 mod derivation;
 mod pace;
 mod position;
@@ -25,12 +26,13 @@ use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
+pub(crate) use self::coverage::Coverage;
 use self::derivation::{Derivation, KeyScan};
 pub(crate) use self::pace::ScrubPace;
 use self::position::{load_position, remove_position, store_position};
 use self::replay::Replay;
 use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
-use crate::archive::run_without_archive;
+use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, History, create_rewritten_block_error};
 
@@ -76,7 +78,7 @@ enum Stage {
 
 /// What the log and the derived files hold for one block.
 struct StoredBlock {
-    /// `None` if it is only in the archive, which the archiver verifies.
+    /// `None` if it is outside the pass's [`Coverage`].
     entry: Option<Entry>,
     record: Bytes,
     /// The nodes of the header tree that were stored with it, from the lowest upwards.
@@ -93,6 +95,7 @@ struct Chain {
 
 pub(crate) struct Scrub {
     stage: Stage,
+    coverage: Coverage,
     replay: Option<Replay>,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
     pub has_failed: bool,
@@ -106,6 +109,7 @@ impl Scrub {
     pub fn new(disk: &dyn Disk, history: &History) -> Self {
         let position = load_position(disk, &history.files.blocks.tree);
         let is_resumed = position.is_some();
+        let (position, coverage) = position.unzip();
         let stage = match position {
             // The start has just verified the snapshot, by loading it.
             Some(Stage::Snapshot(_)) => Stage::Mirror(MirrorCursor::default()),
@@ -113,6 +117,7 @@ impl Scrub {
         };
         Self {
             stage,
+            coverage: coverage.unwrap_or_default(),
             replay: None,
             has_failed: false,
             is_resumed,
@@ -157,7 +162,7 @@ impl Scrub {
             }
         }
         // A full disk must not stop the scrub.
-        _ = store_position(&**disk, &self.stage);
+        _ = store_position(&**disk, &self.stage, &self.coverage);
         Ok(Some(byte_count))
     }
 
@@ -175,6 +180,9 @@ impl Scrub {
         let history = &context.history;
         self.stage = match self.stage {
             Stage::Log(_) => {
+                let pass_count = context.health.scrub_pass_count.load(Ordering::Relaxed);
+                let pass_number = context.incarnation.wrapping_add(pass_count);
+                self.coverage = Coverage::new(history.log.get_first_index() - 1, pass_number);
                 let last_hash = context.genesis.id();
                 let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
                 Stage::Blocks {
@@ -214,7 +222,7 @@ impl Scrub {
 
     /// Returns the number of bytes read, or `None` at the end of the stage.
     fn verify_next(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
-        let history = &context.history;
+        let (history, coverage) = (&context.history, &mut self.coverage);
         match &mut self.stage {
             Stage::Log(cursor) => history.log.verify_next(cursor),
             Stage::Blocks { end_height, chain, derivation, blocks } => {
@@ -223,22 +231,28 @@ impl Scrub {
                     let first = chain.headers.size() + 1;
                     let end = (*end_height).min(context.get_stored_height()) + 1;
                     let end = end.min(first + MAX_BATCH_ENTRIES);
-                    *blocks = read_stored_blocks(context, first..end)?;
+                    *blocks = match read_stored_blocks(context, first..end, coverage) {
+                        // The pass continues with the local blocks, and the archive reports its problem.
+                        Err(error) if is_archive_error(&error) => {
+                            *coverage =
+                                Coverage::without_archive(history.log.get_first_index() - 1);
+                            derivation.forget_keys();
+                            return Ok(Some(0));
+                        }
+                        result => result?,
+                    };
                 }
                 let Some(block) = blocks.pop_front() else { return Ok(None) };
                 // The second attempt reads the files again.
-                let result = verify_next_block(history, chain, derivation, &block);
+                let result = verify_next_block(history, chain, (derivation, coverage), &block);
                 result.map(Some).inspect_err(|_| blocks.clear())
             }
-            Stage::Keys(_) | Stage::Activity(_) | Stage::Search(_) | Stage::Flows(_)
-                if !has_all_blocks(history) =>
-            {
-                Ok(None)
+            Stage::Keys(scan) => scan.verify_next(history, coverage),
+            Stage::Activity(verifier) => {
+                verifier.verify_next(history, TreeKind::Balances, coverage)
             }
-            Stage::Keys(scan) => scan.verify_next(history),
-            Stage::Activity(verifier) => verifier.verify_next(history, TreeKind::Balances),
-            Stage::Search(verifier) => verifier.verify_next(history, TreeKind::Search),
-            Stage::Flows(verifier) => verifier.verify_next(history),
+            Stage::Search(verifier) => verifier.verify_next(history, TreeKind::Search, coverage),
+            Stage::Flows(verifier) => verifier.verify_next(history, coverage),
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
                 let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
                 let byte_count = verify_items(context, indexes.clone())?;
@@ -270,22 +284,17 @@ impl Scrub {
     }
 }
 
-/// Without the archived blocks, the indexes cannot be derived again, and only their checksums are
-/// verified. That is a reason why users cannot select the archive.
-fn has_all_blocks(history: &History) -> bool {
-    history.log.get_first_index() == 1
-}
-
 /// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
-fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
+fn read_stored_blocks(
+    context: &Context,
+    heights: Range<u64>,
+    coverage: &Coverage,
+) -> io::Result<VecDeque<StoredBlock>> {
     let (records, tree) =
         (&context.history.files.blocks.records, &context.history.files.blocks.tree);
     let (log, Range { start, end }) = (&context.history.log, heights);
-    let entries = match end.min(log.get_first_index()).saturating_sub(start) {
-        0 => run_without_archive(|| log.read_entries(start, end, STEP_BYTES))?
-            .into_iter()
-            .map(Some)
-            .collect(),
+    let entries = match coverage.count_omitted_heights(start).min(end.saturating_sub(start)) {
+        0 => log.read_entries(start, end, STEP_BYTES)?.into_iter().map(Some).collect(),
         count => vec![None; count as usize],
     };
     if entries.is_empty() {
@@ -305,7 +314,7 @@ fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecD
 fn verify_next_block(
     history: &History,
     chain: &mut Chain,
-    derivation: &mut Derivation,
+    (derivation, coverage): (&mut Derivation, &Coverage),
     stored_block: &StoredBlock,
 ) -> io::Result<u64> {
     let index = chain.headers.size();
@@ -335,8 +344,9 @@ fn verify_next_block(
             "its header is not in the header tree",
         ));
     }
-    if let Some(stored) = stored.as_ref().filter(|_| has_all_blocks(history)) {
-        *derivation = derivation.add_block(history, stored)?;
+    match stored.as_ref().filter(|_| coverage.has_height(index + 1)) {
+        Some(stored) => *derivation = derivation.add_block(history, stored)?,
+        None => derivation.skip_block(),
     }
     *chain = Chain { headers, last_hash, time_ms: header.time_ms };
     Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.map_or(0, |it| it.get_weight() as u64))

@@ -43,12 +43,6 @@ pub struct Settings {
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
     pub snapshot_interval: u64,
-    /// Whether the region computes state roots, from which a replica installs a snapshot instead of
-    /// executing all history, and which the archive needs. It is off because an installed id index
-    /// lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and because the
-    /// scrub cannot derive the indexes from archived blocks. Turn it on once sections have those keys.
-    /// See `journal/verified-snapshots.md`.
-    pub are_state_roots_enabled: bool,
     /// The work between state roots, in the same unit. There is also one every hour.
     pub state_root_interval: u64,
     /// The total weight of the recent blocks that stay decoded in memory.
@@ -86,7 +80,6 @@ impl Default for Settings {
             tolerated_rollbacks: 1,
             recovery_wait_ms: 10_000,
             snapshot_interval: 2_000_000,
-            are_state_roots_enabled: false,
             state_root_interval: 20_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 8 << 20,

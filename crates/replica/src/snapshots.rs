@@ -127,14 +127,42 @@ impl PendingSnapshot {
     pub fn publish(self, history: &History) -> io::Result<u64> {
         history.files.sync_all()?;
         let Position { layout, first_unresolved_channel_batches, .. } = &self.position;
-        let trailer = [
-            history.files.read_header_hash(self.position.height)?.0,
-            history.files.compute_fingerprint(&layout.lengths, first_unresolved_channel_batches)?.0,
-        ];
-        self.writer.finish_with_trailer(Some(trailer.as_flattened()))?;
+        let (files, height) = (&history.files, self.position.height);
+        finish_snapshot(self.writer, height, files, layout, first_unresolved_channel_batches)?;
         tracing::info!(height = self.position.height, "wrote a snapshot");
         Ok(self.base_height)
     }
+}
+
+/// Publishes the snapshot at `height` with its trailer.
+fn finish_snapshot(
+    writer: SnapshotWriter,
+    height: u64,
+    files: &Files,
+    layout: &SnapshotLayout,
+    first_unresolved_channel_batches: &[u64],
+) -> io::Result<()> {
+    let trailer = [
+        files.read_header_hash(height)?.0,
+        files.compute_fingerprint(&layout.lengths, first_unresolved_channel_batches)?.0,
+    ];
+    writer.finish_with_trailer(Some(trailer.as_flattened()))
+}
+
+/// Replaces an installed base, which was written before `files`, with a copy that has a trailer.
+pub(crate) fn add_snapshot_trailer(
+    disk: &Arc<dyn Disk>,
+    files: &Files,
+    first_unresolved_channel_batches: &[u64],
+) -> io::Result<()> {
+    let mut reader = SnapshotReader::open_latest(disk.clone())?.ok_or_else(|| {
+        io::Error::new(io::ErrorKind::InvalidData, "the installed snapshot is missing")
+    })?;
+    let (height, layout) = (reader.height(), read_layout(&mut reader)?);
+    let mut writer = SnapshotWriter::create(disk.clone(), height)?;
+    writer.write_chunk(&layout.encode_chunk())?;
+    list_chunks(&mut reader).try_for_each(|chunk| writer.write_chunk(&chunk?))?;
+    finish_snapshot(writer, height, files, &layout, first_unresolved_channel_batches)
 }
 
 /// The state in the latest snapshot.

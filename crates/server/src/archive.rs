@@ -46,11 +46,6 @@ enum Store {
 pub(crate) fn build_archive_settings(
     config: Option<&ArchiveConfig>,
 ) -> anyhow::Result<ArchiveSettings> {
-    // See `Settings::are_state_roots_enabled` for the reason.
-    anyhow::ensure!(
-        config.is_none() || cfg!(feature = "unfinished"),
-        "this release has no archive; remove the `archive` table from the configuration"
-    );
     let mut settings = ArchiveSettings::default();
     let Some(config) = config else { return Ok(settings) };
     settings.local_log_bytes = config.local_log_bytes.unwrap_or(settings.local_log_bytes);

@@ -301,7 +301,6 @@ fn compute_background_rate(is_shared_host: bool, core_count: usize) -> u64 {
 fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
     let defaults = Settings::default();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let snapshot_interval = config.snapshot_interval.unwrap_or(defaults.snapshot_interval);
     Settings {
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
@@ -315,9 +314,8 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
         link_bandwidths_mbit: (config.remote_regions.iter())
             .map(|region| (region.name.clone(), region.bandwidth_mbit))
             .collect(),
-        snapshot_interval,
-        state_root_interval: snapshot_interval
-            .saturating_mul(defaults.state_root_interval / defaults.snapshot_interval),
+        snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
+        state_root_interval: config.state_root_interval.unwrap_or(defaults.state_root_interval),
         min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),
         scrub_bytes_per_second: config
             .scrub_bytes_per_second
@@ -326,9 +324,6 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
             filter_cache_bytes: config.index_cache_bytes.unwrap_or(DEFAULT_INDEX_CACHE_BYTES),
             ..defaults.index
         },
-        // The tests of everything else must run without them, as users do.
-        are_state_roots_enabled: cfg!(feature = "unfinished")
-            && (config.archive.is_some() || std::env::var_os("ZLEDGER_STATE_ROOTS").is_some()),
         ..defaults
     }
 }

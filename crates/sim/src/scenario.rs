@@ -129,8 +129,6 @@ impl Scenario {
         fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
         let (archives, archive) = create_archives(seed);
         let loses_regions = options.loses_regions.unwrap_or(seed % 7 == 6 && seed % 5 != 4);
-        // The other seeds run as a release does. The modulus is independent of every other choice.
-        let are_state_roots_enabled = !archives.is_empty() || seed % 13 < 6;
 
         Self {
             region_count,
@@ -143,7 +141,7 @@ impl Scenario {
             has_recovery_quorum: options.has_recovery_quorum,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
-            settings: Settings { archive, are_state_roots_enabled, ..generate_settings(random) },
+            settings: Settings { archive, ..generate_settings(random) },
             archives,
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),

@@ -162,6 +162,7 @@ impl Snapshot {
             checkpoints: cross_region.checkpoint_tree.clone(),
             latest_checkpoint: cross_region.global.latest_checkpoint.as_deref().cloned(),
             uncommitted: cross_region.global.uncommitted.clone(),
+            has_global_base: cross_region.global.base.number > 0,
             administration: Administration::clone(&cross_region.administration),
             membership: Membership::clone(&cross_region.membership),
             channels: cross_region.channels.iter().map(Channel::describe_state).collect(),

@@ -43,6 +43,8 @@ pub struct ClusterOptions {
     pub election_timeout_ms: Option<u64>,
     /// The replicas' [`snapshot_interval`](zledger_config::ServerConfig::snapshot_interval).
     pub snapshot_interval: Option<u64>,
+    /// The replicas' [`state_root_interval`](zledger_config::ServerConfig::state_root_interval).
+    pub state_root_interval: Option<u64>,
     /// The replicas' [`min_available_bytes`](zledger_config::ServerConfig::min_available_bytes).
     pub min_available_bytes: Option<u64>,
 }
@@ -68,6 +70,7 @@ impl ClusterOptions {
             worker_threads: None,
             election_timeout_ms: None,
             snapshot_interval: None,
+            state_root_interval: None,
             min_available_bytes: None,
         }
     }

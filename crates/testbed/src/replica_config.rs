@@ -62,6 +62,7 @@ impl ConfigWriter<'_> {
             overlap_rounds,
             shared_host: options.topology.list_replicas().len() > 1,
             snapshot_interval: options.snapshot_interval,
+            state_root_interval: options.state_root_interval,
             min_available_bytes: options.min_available_bytes,
             scrub_bytes_per_second: None,
             archive: None,

@@ -33,6 +33,8 @@ pub struct AuditState {
     pub latest_checkpoint: Option<Checkpoint>,
     /// The entries of the global log after it.
     pub uncommitted: Vec<GlobalEntry>,
+    /// Whether the region has left diverged checkpoints, after which it approves no readmission.
+    pub has_global_base: bool,
     /// The settings that operators have changed.
     pub administration: Administration,
     /// The replicas and keys of all regions.

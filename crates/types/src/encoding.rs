@@ -79,7 +79,6 @@ pub enum Tag {
     StateRoot = 100,
     CertifiedStateRoot = 101,
     AccountPage = 102,
-    IdLink = 103,
     Section = 104,
     RecordPage = 105,
     InstallationProgress = 106,

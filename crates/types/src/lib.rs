@@ -137,8 +137,7 @@ pub use request::{
 };
 pub use signing::{PublicKey, ReplicaSignature, SignatureError, Signer, SigningKey};
 pub use state_root::{
-    ACCOUNTS_PER_PAGE, AccountPage, AccountState, CertifiedStateRoot, DetailedStatus,
-    IdFingerprint, IdLink, StateRoot,
+    ACCOUNTS_PER_PAGE, AccountPage, AccountState, CertifiedStateRoot, DetailedStatus, StateRoot,
 };
 pub use time::{CLOCK_TOLERANCE_MS, LedgerTime, Now, TimeBounds, get_unix_ms};
 pub use verdict::{ChannelVerdict, HoldEnding, VerdictRecord};

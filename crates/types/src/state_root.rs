@@ -5,11 +5,10 @@
 //! majority signed. Every later head commits to that block.
 
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher24;
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    AccountId, Currency, Hash, MemberSet, ProtocolVersion, RegionId, ReplicaSignature, RequestKey,
+    AccountId, Currency, Hash, MemberSet, ProtocolVersion, RegionId, ReplicaSignature,
     SignatureError, TreeHead,
 };
 
@@ -27,11 +26,9 @@ pub struct StateRoot {
     pub state: Hash,
     /// The tree of [`AccountPage`]s.
     pub accounts: TreeHead,
-    /// The hash of the last [`IdLink`], or zeros.
-    pub ids: Hash,
     /// The tree of the pages of a replica's own encoding of the state other than the accounts.
     pub summary: TreeHead,
-    /// The tree of a replica's digests of its log and of the files that it derives from the log.
+    /// The tree of a replica's hashes of its log and of the blocks' results.
     pub sections: TreeHead,
 }
 
@@ -83,42 +80,7 @@ pub enum DetailedStatus {
     Closed,
 }
 
-/// The ids of one block that has any. The links form a hash chain over all ids and their positions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdLink {
-    /// The hash of the previous link, or zeros.
-    pub previous: Hash,
-    /// The height of the block.
-    pub height: u64,
-    /// The index and the fingerprint of each event that has a key, in order.
-    pub ids: Vec<(u32, IdFingerprint)>,
-}
-
-/// A public 64-bit hash of a request key. It selects the events that a lookup compares with the
-/// key, so a collision costs a read and changes no result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdFingerprint(pub [u8; 8]);
-
-impl IdFingerprint {
-    /// `role` distinguishes the events of one key: 0 for a request, 1 for a decision, and 2 for a
-    /// cancellation.
-    pub fn compute(ledger: &Hash, role: u8, key: RequestKey) -> Self {
-        let hasher = SipHasher24::new_with_key(ledger.0.first_chunk().expect("32 bytes"));
-        Self(hasher.hash(&key.pack_with_role(role)).to_le_bytes())
-    }
-}
-
-impl RequestKey {
-    /// Returns the id, the bank in little-endian order, and `role`.
-    pub fn pack_with_role(self, role: u8) -> [u8; 19] {
-        let mut bytes = [role; 19];
-        bytes[..16].copy_from_slice(&self.id.0);
-        bytes[16..18].copy_from_slice(&self.bank.0.to_le_bytes());
-        bytes
-    }
-}
-
-/// Implements [`Format`] for types of version 2 whose tags have their names.
+/// Implements [`Format`] for types of version 4 whose tags have their names.
 macro_rules! implement_formats {
     ($($name:ident),*) => {$(
         impl Format for $name {
@@ -131,4 +93,4 @@ macro_rules! implement_formats {
     )*};
 }
 
-implement_formats!(StateRoot, CertifiedStateRoot, AccountPage, IdLink);
+implement_formats!(StateRoot, CertifiedStateRoot, AccountPage);

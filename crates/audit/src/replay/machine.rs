@@ -145,7 +145,7 @@ impl Machine {
         self.event_count += block.events.len() as u64;
         let head =
             block.header.is_signing_point.then(|| self.mark_signing_point(spill)).transpose()?;
-        self.extend_roots(genesis, block, head.as_ref());
+        self.extend_roots(block, head.as_ref());
         let head = head.map_or_else(Hash::default, |head| head.compute_hash());
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
     }

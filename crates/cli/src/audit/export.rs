@@ -22,8 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "INDEX")]
     replica: Option<usize>,
     /// Start a new export at each region's present state and its certified root, not at block 1
-    // Hidden while servers have no state roots (`Settings::are_state_roots_enabled`).
-    #[arg(long, hide = true)]
+    #[arg(long)]
     from_state: bool,
     /// Print JSON
     #[arg(long)]

@@ -42,6 +42,9 @@ pub(super) struct Arguments {
     /// The work between a replica's snapshots, in transfers [default: the replica's]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     snapshot_interval: Option<u64>,
+    /// The work between a region's state roots, in transfers [default: the replica's]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    state_root_interval: Option<u64>,
 }
 
 pub(super) async fn run(arguments: Arguments) -> Result<()> {
@@ -69,6 +72,7 @@ fn build_options(arguments: Arguments) -> Result<ClusterOptions> {
         base_port: arguments.base_port,
         peer_proxies: arguments.peer_proxies,
         snapshot_interval: arguments.snapshot_interval,
+        state_root_interval: arguments.state_root_interval,
         ..ClusterOptions::new(arguments.directory.path, binary, topology)
     })
 }

@@ -811,16 +811,9 @@ fn part_of_a_later_export_does_not_accuse_another_region_of_a_rollback() {
 #[test]
 fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
     let chain = execute_rounds(1).remove(FRA.index());
-    let (state, ids, tree) = (Hash::default(), Hash::default(), TreeHead::default());
-    let root = StateRoot {
-        region: FRA,
-        height: 1,
-        state,
-        accounts: tree,
-        ids,
-        summary: tree,
-        sections: tree,
-    };
+    let (state, tree) = (Hash::default(), TreeHead::default());
+    let root =
+        StateRoot { region: FRA, height: 1, state, accounts: tree, summary: tree, sections: tree };
     let signatures = (0..2)
         .map(|replica| chain.create_signer(replica).sign(encoding::Format::compute_hash(&root)));
     let certified =

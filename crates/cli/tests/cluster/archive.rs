@@ -1,14 +1,13 @@
 //! Old blocks move to an archive, and every reader of history still finds them.
 
-use std::net::{TcpListener, TcpStream};
+mod s3;
+
 use std::path::Path;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
 use zledger_client::api::{ProblemCode, ReceiptMode, Storage, TransferRequest};
 use zledger_client::{Error, ListQuery, StatementQuery};
-use zledger_config::{ArchiveConfig, DestinationConfig, S3Config};
+use zledger_config::{ArchiveConfig, DestinationConfig};
 use zledger_testbed::ReplicaName;
 
 use crate::installation::flip_bits;
@@ -41,6 +40,7 @@ async fn restart_with_archive(cluster: &TestCluster, destinations: &[Destination
         config.archive =
             Some(ArchiveConfig { local_log_bytes: Some(0), destinations: destinations.to_vec() });
         config.snapshot_interval = Some(4000);
+        config.state_root_interval = Some(40_000);
         config.save(&cluster.get_replica_files(replica).config).unwrap();
     }
     cluster.restart_replicas(&replicas).await;
@@ -174,6 +174,34 @@ async fn kill_during_upload(cluster: &TestCluster, archive: &Path) {
     cluster.kill_replicas(&cluster.topology.list_replicas()).await;
 }
 
+/// Corrupts the segment that the first replica, which uploads first, was archiving.
+fn corrupt_first_segment(cluster: &TestCluster) {
+    let files = cluster.load_config(&ReplicaName::new("sg", 0)).data_directory.read_dir().unwrap();
+    let paths = files.map(|entry| entry.unwrap().path());
+    flip_bits(&paths.filter(|path| path.to_string_lossy().contains("/log-0")).min().unwrap());
+}
+
+/// Requires every replica to report an altered object, and to keep the block at `height`.
+async fn wait_for_alteration(cluster: &TestCluster, height: u64) {
+    for replica in &cluster.topology.list_replicas() {
+        let storage = wait_for_value("the object is reported as altered", async || {
+            let storage = get_storage(cluster, replica).await;
+            storage.filter(|storage| storage.archive_problems.concat().contains("was altered"))
+        })
+        .await;
+        assert!(storage.first_local_height <= height, "{replica}: {storage:?}");
+    }
+}
+
+/// Checks a ledger that has only the transfers of [`write_history`].
+async fn check_whole_ledger(cluster: TestCluster, first: &TransferRequest) {
+    check_history(&cluster, first).await;
+    cluster.run_text("audit export --cluster cluster.json --output export").await;
+    cluster.run_text("audit replay export --trust-root trust-root.json").await;
+    assert_eq!(cluster.get_balances("sg:2:71").await.0, BATCH_COUNT * BATCH_SIZE);
+    cluster.check_invariants().await;
+}
+
 #[tokio::test]
 async fn kills_and_corruption_during_archiving_lose_nothing() {
     let cluster = TestCluster::start(&["sg"], 3).await;
@@ -186,11 +214,7 @@ async fn kills_and_corruption_during_archiving_lose_nothing() {
     std::fs::create_dir(&archive).unwrap();
     kill_during_upload(&cluster, &archive).await;
 
-    // The first replica, which uploads first, now has corruption in the segment that it was
-    // archiving.
-    let files = cluster.load_config(&replicas[0]).data_directory.read_dir().unwrap();
-    let paths = files.map(|entry| entry.unwrap().path());
-    flip_bits(&paths.filter(|path| path.to_string_lossy().contains("/log-0")).min().unwrap());
+    corrupt_first_segment(&cluster);
     cluster.restart_replicas(&replicas).await;
     let object = find_first_object(&archive);
     wait_until("the upload is complete", async || object.exists()).await;
@@ -199,76 +223,11 @@ async fn kills_and_corruption_during_archiving_lose_nothing() {
     flip_bits(&object);
     destinations[0].replicated = true;
     restart_with_archive(&cluster, &destinations).await;
-    for replica in &replicas {
-        let storage = wait_for_value("the object is reported as altered", async || {
-            let storage = get_storage(&cluster, replica).await;
-            storage.filter(|storage| storage.archive_problems.concat().contains("was altered"))
-        })
-        .await;
-        assert!(storage.first_local_height <= height, "{replica}: {storage:?}");
-    }
+    wait_for_alteration(&cluster, height).await;
     std::fs::remove_dir_all(object.parent().unwrap()).unwrap();
     kill_during_upload(&cluster, &archive).await;
     cluster.restart_replicas(&replicas).await;
 
     wait_until_removed(&cluster, height).await;
-    check_history(&cluster, &first).await;
-    cluster.run_text("audit export --cluster cluster.json --output export").await;
-    cluster.run_text("audit replay export --trust-root trust-root.json").await;
-    assert_eq!(cluster.get_balances("sg:2:71").await.0, BATCH_COUNT * BATCH_SIZE);
-    cluster.check_invariants().await;
-}
-
-#[tokio::test]
-#[ignore = "checks/archive/run installs the MinIO server that ZLEDGER_MINIO names"]
-async fn history_in_an_s3_store_survives_its_outage() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
-    let (directory, replicas) = (cluster.get_directory(), cluster.topology.list_replicas());
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [address, console_address] =
-        listeners.map(|listener| listener.local_addr().unwrap().to_string());
-    // MinIO takes each directory in its storage for a bucket.
-    for name in ["minio/ledger", "archive"] {
-        std::fs::create_dir_all(directory.join(name)).unwrap();
-    }
-    let minio = tokio::process::Command::new(std::env::var_os("ZLEDGER_MINIO").unwrap())
-        .args(["server", "minio", "--address", &address, "--console-address", &console_address])
-        .envs([("MINIO_ROOT_USER", "ledger"), ("MINIO_ROOT_PASSWORD", "test-secret")])
-        .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off"), ("MINIO_CI_CD", "on")])
-        .env("HOME", directory)
-        .current_dir(directory)
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    wait_until("MinIO listens", async || TcpStream::connect(&address).is_ok()).await;
-    let keys_file = directory.join("keys.toml");
-    let keys = b"access_key_id = 'ledger'\nsecret_access_key = 'test-secret'\n";
-    std::io::Write::write_all(&mut zledger_config::create_private_file(&keys_file).unwrap(), keys)
-        .unwrap();
-    let s3 = S3Config {
-        endpoint: format!("http://{address}"),
-        region: "us-east-1".into(),
-        bucket: "ledger".into(),
-        prefix: "test/archive".into(),
-        keys_file,
-        ca_certificate: None,
-        allow_http: true,
-    };
-    let destinations = vec![
-        DestinationConfig { s3: Some(s3), ..DestinationConfig::default() },
-        DestinationConfig {
-            directory: Some(directory.join("archive")),
-            ..DestinationConfig::default()
-        },
-    ];
-    let first = archive_history(&cluster, destinations).await;
-
-    std::fs::rename(directory.join("archive"), directory.join("unmounted")).unwrap();
-    let pid = Pid::from_raw(minio.id().unwrap() as i32).unwrap();
-    kill_process(pid, Signal::STOP).unwrap();
-    check_unavailable(&cluster, &replicas[0], &first, "no answer within").await;
-    kill_process(pid, Signal::CONT).unwrap();
-    check_history(&cluster, &first).await;
-    cluster.check_invariants().await;
+    check_whole_ledger(cluster, &first).await;
 }

@@ -62,7 +62,6 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
     check_set("0.1.0").await;
 }
 
-#[cfg(feature = "unfinished")]
 #[tokio::test]
 async fn history_of_release_0_1_0_is_archived_and_still_served() {
     let cluster = start_set("0.1.0", |_| {}).await;

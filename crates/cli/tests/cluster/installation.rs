@@ -1,7 +1,7 @@
 //! New, wiped and restored replicas install a snapshot under load, through kills and corruption.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use zledger_client::api::OutcomeStatus;
@@ -21,6 +21,35 @@ pub fn flip_bits(path: &Path) {
     let offset = bytes.len() / 2;
     bytes[offset] ^= 5;
     fs::write(path, bytes).unwrap();
+}
+
+/// Wipes a replica, and kills it between the state and the end of its installation. Returns the path
+/// of its snapshot.
+pub async fn kill_during_installation(cluster: &TestCluster, wiped: &ReplicaName) -> PathBuf {
+    let directory = cluster.load_config(wiped).data_directory;
+    let find_snapshot = || {
+        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        names.into_iter().find(|path| path.to_string_lossy().contains("/snapshot-"))
+    };
+    cluster.controller.wipe(wiped).await.unwrap();
+    wait_until("it is paused with a snapshot, before the end of the installation", async || {
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while find_snapshot().is_none() && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        if find_snapshot().is_none() {
+            return false;
+        }
+        cluster.controller.pause(wiped).await.unwrap();
+        let is_unfinished = directory.join("installation").exists();
+        if !is_unfinished {
+            cluster.controller.wipe(wiped).await.unwrap();
+        }
+        is_unfinished
+    })
+    .await;
+    cluster.controller.kill(wiped).await.unwrap();
+    find_snapshot().unwrap()
 }
 
 #[tokio::test]
@@ -60,30 +89,7 @@ async fn wiped_and_added_replicas_install_a_snapshot_during_an_outage() {
 
     // The installation is killed in the middle, and its snapshot corrupted.
     let wiped = cluster.list_leader_first("sg").await.remove(1);
-    let directory = cluster.load_config(&wiped).data_directory;
-    let find_snapshot = || {
-        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
-        names.into_iter().find(|path| path.to_string_lossy().contains("/snapshot-"))
-    };
-    cluster.controller.wipe(&wiped).await.unwrap();
-    wait_until("it is paused with a snapshot, before the end of the installation", async || {
-        let deadline = Instant::now() + Duration::from_secs(1);
-        while find_snapshot().is_none() && Instant::now() < deadline {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        if find_snapshot().is_none() {
-            return false;
-        }
-        cluster.controller.pause(&wiped).await.unwrap();
-        let is_unfinished = directory.join("installation").exists();
-        if !is_unfinished {
-            cluster.controller.wipe(&wiped).await.unwrap();
-        }
-        is_unfinished
-    })
-    .await;
-    cluster.controller.kill(&wiped).await.unwrap();
-    flip_bits(&find_snapshot().unwrap());
+    flip_bits(&kill_during_installation(&cluster, &wiped).await);
     cluster.controller.restart(&wiped).await.unwrap();
     cluster.controller.wait_until_ready(&wiped, TIMEOUT).await.unwrap();
 

@@ -1,6 +1,5 @@
 //! Listings, searches, the audit trail, and the records and proofs of issuances.
 
-#[cfg(feature = "unfinished")]
 mod recovery;
 mod upgrade;
 

@@ -7,7 +7,6 @@ mod account_status;
 mod activity;
 mod administration;
 mod amounts;
-#[cfg(feature = "unfinished")]
 mod archive;
 mod auditing;
 mod backup;
@@ -29,7 +28,6 @@ mod hot_account;
 mod idempotency;
 mod imports;
 mod init_command;
-#[cfg(feature = "unfinished")]
 mod installation;
 mod internal_ports;
 mod iso20022;
@@ -43,13 +41,10 @@ mod recovery_quorum;
 mod replica_faults;
 mod reports;
 mod rolling_restart;
-#[cfg(feature = "unfinished")]
 mod state_audit;
 mod storage_faults;
 mod support;
 mod suspension;
 mod sync;
 mod tampering;
-#[cfg(not(feature = "unfinished"))]
-mod unfinished_features;
 mod upgrade;

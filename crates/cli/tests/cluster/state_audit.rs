@@ -29,9 +29,10 @@ async fn wait_for_new_roots(cluster: &TestCluster) {
     }
 }
 
-#[tokio::test]
-async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
-    let cluster = start_set_with_options("0.1.0", enable_state_roots).await;
+/// A replica that has executed old blocks with this release must compute the same root as one that
+/// has their results from `release`.
+async fn check_roots_of_release(release: &str) {
+    let cluster = start_set_with_options(release, |_| {}).await;
     cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
     cluster.run_text("admin activate-version 4 --timeout 60").await;
     let recent = export_and_replay(&cluster, "recent", " --from-state").await;
@@ -41,6 +42,38 @@ async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
         assert!(height.is_u64(), "{recent}");
         assert_eq!(&whole["regions"][region]["last_root_height"], height, "{whole}");
     }
+    let replicas = cluster.topology.list_replicas();
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        for entry in cluster.load_config(replica).data_directory.read_dir().unwrap() {
+            let entry = entry.unwrap();
+            let name = entry.file_name().into_string().unwrap();
+            if name.starts_with("derived-") || name.starts_with("snapshot-") {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+    cluster.restart_replicas(&replicas).await;
+    // Each replica compares the earlier root before it signs this one.
+    export_and_replay(&cluster, "rebuilt", " --from-state").await;
+    for region in REGIONS {
+        assert_eq!(cluster.get_newest_status(region).await.storage.quarantine, None);
+    }
+}
+
+#[tokio::test]
+async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
+    check_roots_of_release("0.1.0").await;
+}
+
+#[tokio::test]
+async fn ledger_of_release_0_2_0_gains_roots_over_its_whole_history() {
+    check_roots_of_release("0.2.0").await;
+}
+
+#[tokio::test]
+async fn ledger_of_release_0_3_0_gains_roots_over_its_whole_history() {
+    check_roots_of_release("0.3.0").await;
 }
 
 #[tokio::test]

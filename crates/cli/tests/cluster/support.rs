@@ -37,10 +37,9 @@ pub async fn reserve_processes(process_count: usize) -> SemaphorePermit<'static>
     SEMAPHORE.acquire_many(process_count.min(*BUDGET).try_into().unwrap()).await.unwrap()
 }
 
-/// Makes the replicas record state roots, which snapshot installation needs too.
-#[cfg(feature = "unfinished")]
+/// Makes the replicas record frequent state roots. A replica installs a snapshot only after one.
 pub fn enable_state_roots(options: &mut zledger_testbed::ClusterOptions) {
-    options.environment.push(("ZLEDGER_STATE_ROOTS".into(), "1".into()));
+    options.state_root_interval = Some(200);
 }
 
 /// Polls until `probe` returns a value. It panics with `description` after [`TIMEOUT`].

@@ -546,7 +546,6 @@ async fn edit_without_rehashing_is_detected() {
 }
 
 /// A restart may hash the transfers' section again, and a later state root then contradicts it.
-#[cfg(feature = "unfinished")]
 #[tokio::test]
 async fn edit_without_rehashing_is_detected_before_a_state_root_covers_it() {
     let mut fixture =

@@ -365,10 +365,7 @@ async fn previous_release_is_upgraded_under_load() {
         deployment.upgrade_cluster(&backlog).await;
         deployment.attempt_late_downgrade().await;
         deployment.wipe_follower(&backlog).await;
-        // The replicas inherit this variable. Without it, they run as in a release.
-        if std::env::var_os("ZLEDGER_STATE_ROOTS").is_some() {
-            deployment.install_snapshot(&backlog).await;
-        }
+        deployment.install_snapshot(&backlog).await;
         is_done.set(true);
     };
     let mut requests = tokio::join!(join_all(senders), operator).0.concat();

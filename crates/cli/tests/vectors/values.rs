@@ -92,7 +92,6 @@ fn list_state_root_events(CertifiedHead { head, signatures }: &CertifiedHead) ->
         height: head.height(),
         state: head.compute_hash(),
         accounts: create_tree(1),
-        ids: hash_leaf(b"ids"),
         summary: create_tree(2),
         sections: create_tree(3),
     };

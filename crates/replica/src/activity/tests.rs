@@ -377,10 +377,10 @@ impl Model {
         (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop))?;
         for kind in [TreeKind::Balances, TreeKind::Search] {
             let mut verifier = ActivityVerifier::new(&self.history, kind);
-            while verifier.verify_next(&self.history, kind)?.is_some() {}
+            while verifier.verify_next(&self.history, kind, &Default::default())?.is_some() {}
         }
         let mut verifier = FlowVerifier::new(&self.history);
-        while verifier.verify_next(&self.history)?.is_some() {}
+        while verifier.verify_next(&self.history, &Default::default())?.is_some() {}
         Ok(())
     }
 

@@ -14,7 +14,9 @@ use super::node::{Posting, Postings, TreeKind};
 use super::search::derive_keys;
 use super::tree::FANOUT;
 use super::{ActivityReader, BalanceChange};
+use crate::archive::is_archive_error;
 use crate::history::History;
+use crate::scrub::Coverage;
 
 /// The postings that one step compares.
 const STEP_POSTING_COUNT: u64 = 4096;
@@ -57,9 +59,19 @@ impl ActivityVerifier {
         Self { node_counts, level: 0, node: 0, progress: Progress::default() }
     }
 
-    /// Returns the cost in bytes, or `None` at the end. `kind` is the one that [`Self::new`] got.
-    pub fn verify_next(&mut self, history: &History, kind: TreeKind) -> io::Result<Option<u64>> {
-        let result = self.run_step(&ActivityReader::new(history), history, kind);
+    /// Returns the cost in bytes, or `None` at the end. `kind` is the one that [`Self::new`] got. A leaf
+    /// is omitted unless `coverage` has its first block, and the archive supplies what it needs.
+    pub fn verify_next(
+        &mut self,
+        history: &History,
+        kind: TreeKind,
+        coverage: &Coverage,
+    ) -> io::Result<Option<u64>> {
+        let result = self.run_step(&ActivityReader::new(history), history, kind, coverage);
+        if result.as_ref().is_err_and(is_archive_error) {
+            (self.node, self.progress) = (self.node + 1, Progress::default());
+            return Ok(Some(0));
+        }
         let result = result.map_err(classify_range_error);
         if let (Err(error), Progress::Comparing { .. }) = (&result, &self.progress) {
             self.progress = match error.kind() {
@@ -75,6 +87,7 @@ impl ActivityVerifier {
         reader: &ActivityReader<'_>,
         history: &History,
         kind: TreeKind,
+        coverage: &Coverage,
     ) -> io::Result<Option<u64>> {
         let (levels, level, node) =
             (&history.files.activity.get_tree(kind).levels, self.level, self.node);
@@ -117,6 +130,10 @@ impl ActivityVerifier {
             }
             Progress::Deriving(segments, holds) => {
                 let segment = reader.read_segment(node * FANOUT + segments.len() as u64)?;
+                if segments.is_empty() && !coverage.has_height(segment.start.height + 1) {
+                    self.node += 1;
+                    return Ok(Some(0));
+                }
                 let (changes, weight) = match kind {
                     TreeKind::Balances => verify_segment(history, reader, segment, holds)?,
                     TreeKind::Search => derive_keys(history, segment)?,

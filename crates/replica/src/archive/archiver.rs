@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use zledger_storage::LogRepair;
 
 use super::object::{INDEX_BYTES, build_object, verify_object};
 use super::{Archive, is_archive_error};
@@ -166,7 +167,9 @@ impl Archiver {
         let section_index = history.files.find_section(first_index - 1)?;
         let last_number = section_index / settings.object_section_count;
         let uploaded_count = self.upload_numbers.iter().copied().max().unwrap_or(0);
-        if last_number >= uploaded_count {
+        if last_number >= uploaded_count
+            || LogRepair::has_retained_segments(&*step.context.health.disk)?
+        {
             return Ok(0);
         }
         if self.verified_count <= last_number {

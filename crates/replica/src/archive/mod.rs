@@ -13,6 +13,7 @@ mod destinations;
 mod memory;
 mod object;
 mod reader;
+mod section_reader;
 
 use std::fmt::Debug;
 use std::io;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 pub(crate) use self::archiver::ArchiverActor;
 pub use self::memory::MemoryArchive;
 pub(crate) use self::reader::{Archive, run_without_archive};
+pub(crate) use self::section_reader::SectionReader;
 
 /// A place for immutable objects. Every call ends within a timeout.
 pub trait ArchiveStore: Send + Sync + Debug {

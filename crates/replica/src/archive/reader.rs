@@ -50,7 +50,7 @@ struct Cache {
 pub(crate) struct Archive {
     pub(super) settings: ArchiveSettings,
     prefix: String,
-    files: Files,
+    pub files: Files,
     /// By destination.
     pub(super) conditions: Vec<Mutex<Condition>>,
     cache: Mutex<Cache>,
@@ -104,11 +104,7 @@ impl Archive {
     }
 
     pub(super) fn read_sections(&self, number: u64) -> io::Result<Vec<Section>> {
-        let read_digests = |index| {
-            let Section { first_height, totals, entries, .. } = self.files.read_section(index)?;
-            Ok(Section { first_height, totals, entries, ..Section::default() })
-        };
-        self.get_section_indexes(number).map(read_digests).collect()
+        self.get_section_indexes(number).map(|index| self.files.read_section(index)).collect()
     }
 
     pub(super) fn fetch_index(&self, destination: usize, number: u64) -> io::Result<ObjectIndex> {

@@ -49,7 +49,8 @@ pub(crate) use self::files::{
     FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
-pub(crate) use self::key_hasher::KeyHasher;
+use self::key_hasher::KeyHasher;
+pub(crate) use self::outcomes::find_partition_point;
 use self::outline::OutlineCache;
 use self::payments::FoundingBanks;
 use self::preparer::Preparer;
@@ -107,19 +108,18 @@ impl History {
         log: LogReader,
         files: Files,
         index: Index,
-        index_hasher: impl Into<KeyHasher>,
+        index_secret: &[u8; 16],
         max_cache_weight: usize,
         view: RegionView,
     ) -> Self {
-        let index_hasher = index_hasher.into();
         Self {
             founding_banks: FoundingBanks::new(&genesis),
             genesis,
-            index_recovery: IndexRecovery::new(&index, &index_hasher.get_secret(), view.height),
+            index_recovery: IndexRecovery::new(&index, index_secret, view.height),
             log,
             files,
             index,
-            index_hasher,
+            index_hasher: KeyHasher::new(index_secret),
             preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
@@ -182,7 +182,6 @@ impl History {
         new_view: Option<Arc<RegionView>>,
         durable_height: u64,
     ) -> io::Result<()> {
-        self.index_recovery.check_block(block.height(), header_hash)?;
         for checkpoint in checkpoints {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
         }
@@ -191,11 +190,8 @@ impl History {
             self.files.blocks.start_compact_layout()?;
         }
         let record = block.record.encode();
-        self.files.blocks.append(&record, header_hash)?;
+        self.append_derived_items(&block, &record, header_hash)?;
         self.digests.record_block(block.height(), block.get_weight(), payload, &record);
-        self.insert_keys(&block);
-        self.append_resolutions(&block)?;
-        self.append_received_outcomes(&block)?;
         let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));
@@ -215,6 +211,20 @@ impl History {
             *view = new_view;
         }
         Ok(())
+    }
+
+    /// Appends all that follows from `block` and its encoded `record`. An installation calls it too.
+    fn append_derived_items(
+        &self,
+        block: &ExecutedBlock,
+        record: &[u8],
+        header_hash: Hash,
+    ) -> io::Result<()> {
+        self.index_recovery.check_block(block.height(), header_hash)?;
+        self.files.blocks.append(record, header_hash)?;
+        self.insert_keys(block);
+        self.append_resolutions(block)?;
+        self.append_received_outcomes(block)
     }
 
     /// Returns the executed block at `height`, verified as a whole.

@@ -102,7 +102,7 @@ impl History {
 
 /// Returns the first index for which `predicate` is false, or the end of the range. It must be true
 /// for a prefix of the range.
-pub(super) fn find_partition_point(
+pub(crate) fn find_partition_point(
     Range { mut start, mut end }: Range<u64>,
     predicate: impl Fn(u64) -> io::Result<bool>,
 ) -> io::Result<u64> {

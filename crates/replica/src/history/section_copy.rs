@@ -2,12 +2,11 @@
 
 use std::io;
 
-use zledger_consensus::LogSource;
-use zledger_types::Position;
+use zledger_consensus::{Entry, LogSource};
 use zledger_types::encoding::Format;
 
-use super::section::{RecordPage, Section};
-use super::{BlockRecord, Files, History, KeyHasher, pack_position};
+use super::section::RecordPage;
+use super::{BlockRecord, ExecutedBlock, History, decode_block};
 use crate::LogPage;
 
 impl History {
@@ -29,47 +28,24 @@ impl History {
         let entries = self.log.read_entries(first_height, last_height + 1, u64::MAX)?;
         Ok((records, LogPage(entries).encode()))
     }
-}
 
-impl Files {
-    /// Appends what executing the blocks of `section` would, other than channel batches and
-    /// checkpoints. `records` is their encoded page. The compact layout begins with the block at
-    /// `compact_start`.
-    pub fn append_section_items(
+    /// Appends what executing `entries` would, other than channel batches and checkpoints. They and
+    /// the encoded page `records` must have the hashes of a certified section. The compact layout
+    /// begins with the block at `compact_start`.
+    pub fn append_section_blocks(
         &self,
-        section: &Section,
+        entries: &[Entry],
         records: &[u8],
         compact_start: u64,
     ) -> io::Result<()> {
-        for record in RecordPage::decode(records)?.0 {
-            if self.blocks.records.len() >= compact_start {
-                self.blocks.start_compact_layout()?;
+        for (entry, record) in entries.iter().zip(RecordPage::decode(records)?.0) {
+            if self.files.blocks.records.len() >= compact_start {
+                self.files.blocks.start_compact_layout()?;
             }
-            self.blocks.append(&record.encode(), record.header.compute_hash())?;
+            let header_hash = record.header.compute_hash();
+            let block = ExecutedBlock::new(decode_block(entry)?, record, None);
+            self.append_derived_items(&block, &block.record.encode(), header_hash)?;
         }
-        for &(destination, end_sequence, resolution) in &section.resolutions {
-            self.peers[destination.index()].resolutions.append(end_sequence, resolution)?;
-        }
-        section.received_outcomes.iter().try_for_each(|(peer, channel_batch)| {
-            self.peers[peer.index()]
-                .received_outcomes
-                .append(&channel_batch.encode(), channel_batch.compute_hash())
-        })
-    }
-}
-
-impl Section {
-    /// Returns what the section's blocks add to the id index.
-    pub fn list_index_pairs(&self, hasher: &KeyHasher) -> Vec<(u64, u64)> {
-        let positions = self.key_runs.iter().flat_map(|run| {
-            let height = self.first_height + u64::from(run.height_offset);
-            let indexes = run.first_index..run.first_index + run.count;
-            indexes.map(move |index| pack_position(Position { height, index }))
-        });
-        self.fingerprints
-            .iter()
-            .map(|&fingerprint| hasher.hash_fingerprint(fingerprint))
-            .zip(positions)
-            .collect()
+        Ok(())
     }
 }

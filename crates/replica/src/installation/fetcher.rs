@@ -82,6 +82,10 @@ impl Fetcher {
         self.slots.front().is_some_and(|slot| 2 * slot.refusing_peers.len() >= self.peers.len())
     }
 
+    pub fn peek_part(&self) -> Option<&VerifiedPart> {
+        self.slots.front()?.result.as_ref()
+    }
+
     pub fn pop_part(&mut self) -> Option<VerifiedPart> {
         self.slots.pop_front_if(|slot| slot.result.is_some())?.result
     }

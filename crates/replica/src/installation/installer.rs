@@ -4,22 +4,21 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::DiskOrigin;
-use zledger_storage::{Disk, Index, Log, SnapshotReader, is_damage};
+use zledger_storage::{Disk, Index, Log, LogRepair, SnapshotReader, is_damage};
 use zledger_types::ProtocolVersion;
 
-use super::archive_check::{ArchiveCheck, CheckResult};
+use super::archive_copy::ArchiveFailure;
 use super::fetcher::Fetcher;
-use super::history_copy::HistoryCopy;
+use super::history_copy::{HistoryCopy, PartFailure};
 use super::log_copy::LogCopy;
 use super::offer_search::{OfferSearch, VerifiedOffer, verify_offer};
 use super::progress::{HistoryPlan, Progress};
 use super::state_copy::StateCopy;
-use crate::archive::Archive;
 use crate::context::Context;
-use crate::history::{FileLengths, Files, INDEX_NAME, KeyHasher, SnapshotLayout};
+use crate::history::{FileLengths, Files, INDEX_NAME, SnapshotLayout};
 use crate::recovery::{compute_owner, remove_derived_files};
 use crate::state_root::SnapshotMessage;
-use crate::{Health, Ports, ReplicaConfig, Settings};
+use crate::{Health, Ports, ReplicaConfig};
 
 /// An attempt ends after this long without an offer or a part.
 const STALL_TIMEOUT_US: u64 = 5_000_000;
@@ -30,11 +29,12 @@ const PROGRESS_PART_COUNT: u64 = 256;
 
 enum Phase {
     Offer(OfferSearch),
-    State(Box<StateCopy>, Files, Fetcher),
-    History(Box<HistoryCopy>, Files, Fetcher),
+    State(Box<StateCopy>, Box<Files>, Fetcher),
+    History(Box<HistoryCopy>, Fetcher),
 }
 
 pub(crate) struct Installer {
+    config: ReplicaConfig,
     disk: Arc<dyn Disk>,
     log: LogCopy,
     phase: Phase,
@@ -42,8 +42,10 @@ pub(crate) struct Installer {
     /// The time of the last offer or part.
     advanced_at_us: Option<u64>,
     part_count: u64,
-    archive_check: Option<ArchiveCheck>,
-    /// Whether the replica's own archive has failed to supply what the offer called archived.
+    /// Whether the last step needed the archive, and found it down.
+    awaits_archive: bool,
+    /// Whether the log must stay complete, or the replica's own archive has failed to supply what the
+    /// offer called archived.
     lacks_archive: bool,
 }
 
@@ -59,14 +61,16 @@ impl Installer {
         let log = LogCopy::new(Log::open(disk.clone(), config.settings.log)?);
         let phase = Phase::Offer(OfferSearch::default());
         let mut installer = Self {
+            config: config.clone(),
             disk,
             log,
             phase,
             attempt_count: 1,
             advanced_at_us: None,
             part_count: 0,
-            archive_check: None,
-            lacks_archive: config.settings.archive.destinations.is_empty(),
+            awaits_archive: false,
+            lacks_archive: config.settings.archive.destinations.is_empty()
+                || LogRepair::has_retained_segments(&*config.disk)?,
         };
         if let Progress::History(plan, layout) = progress {
             // The next start would find the corruption too, and then execute the whole log.
@@ -81,9 +85,8 @@ impl Installer {
             let lengths = SnapshotLayout::decode_chunk(&layout)?.lengths;
             let owner = compute_owner(&health.get_identity().index_secret);
             let files = Files::open(&installer.disk, genesis.regions().len(), &lengths, owner)?;
-            let (fetcher, hasher) =
-                (Fetcher::new(plan.peers.clone(), None), KeyHasher::new(&health.get_identity()));
-            installer.start_history(*plan, (files, fetcher), hasher, &config.settings)?;
+            let fetcher = Fetcher::new(plan.peers.clone(), None);
+            installer.start_history(*plan, (files, fetcher), health)?;
         }
         Ok(installer)
     }
@@ -103,7 +106,7 @@ impl Installer {
             }
             (
                 SnapshotMessage::PartReply { request, part, leader },
-                Phase::State(_, _, fetcher) | Phase::History(_, _, fetcher),
+                Phase::State(_, _, fetcher) | Phase::History(_, fetcher),
             ) => fetcher.handle_reply(from, (request, part, leader), now_us),
             _ => {}
         }
@@ -125,8 +128,8 @@ impl Installer {
                 search.send_requests(context, ports);
                 "an offer from a peer".to_owned()
             }
-            Phase::History(..) if self.archive_check.is_some() => "the archive".to_owned(),
-            Phase::State(_, _, fetcher) | Phase::History(_, _, fetcher) => {
+            Phase::History(..) if self.awaits_archive => "the archive".to_owned(),
+            Phase::State(_, _, fetcher) | Phase::History(_, fetcher) => {
                 fetcher.send_requests(ports);
                 fetcher
                     .get_next_request()
@@ -144,7 +147,6 @@ impl Installer {
         }
         tracing::info!(offer.certified.root.height, "installing a snapshot");
         remove_derived_files(&*self.disk)?;
-        context.health.update_identity(|identity| identity.is_index_by_fingerprint = true)?;
         let owner = compute_owner(&context.health.get_identity().index_secret);
         let files = Files::open(
             &self.disk,
@@ -153,7 +155,7 @@ impl Installer {
             owner,
         )?;
         let (copy, fetcher) = StateCopy::start(offer);
-        self.phase = Phase::State(copy.into(), files, fetcher);
+        self.phase = Phase::State(copy.into(), files.into(), fetcher);
         Ok(())
     }
 
@@ -161,25 +163,27 @@ impl Installer {
         &mut self,
         plan: HistoryPlan,
         (files, mut fetcher): (Files, Fetcher),
-        hasher: KeyHasher,
-        settings: &Settings,
+        health: &Health,
     ) -> io::Result<()> {
-        let index = Index::open(self.disk.clone(), INDEX_NAME, settings.index)?;
+        let index = Index::open(self.disk.clone(), INDEX_NAME, self.config.settings.index)?;
         let (durable_height, height) = (index.get_durable_height(), files.blocks.records.len());
         if durable_height < height {
             let message =
                 format!("the id index ends at height {durable_height}; expected {height}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let mut copy = HistoryCopy::start(plan, (index, hasher), (&files, &self.log), &mut fetcher);
-        copy.store_progress(&self.disk, &files)?;
-        self.phase = Phase::History(copy.into(), files, fetcher);
+        let parameters = (&self.config, &health.get_identity().index_secret);
+        let mut copy =
+            HistoryCopy::start(plan, parameters, (files, index, &self.log), &mut fetcher);
+        copy.store_progress(&self.disk)?;
+        self.phase = Phase::History(copy.into(), fetcher);
         Ok(())
     }
 
     /// Returns whether there is work that needs no further part.
     fn store_parts(&mut self, context: &Context) -> io::Result<bool> {
         let first_count = self.part_count;
+        self.awaits_archive = false;
         let is_progress_due =
             |count| count / PROGRESS_PART_COUNT > first_count / PROGRESS_PART_COUNT;
         match &mut self.phase {
@@ -194,44 +198,47 @@ impl Installer {
                     && let Phase::State(copy, files, fetcher) =
                         std::mem::replace(&mut self.phase, Phase::Offer(OfferSearch::default()))
                 {
-                    let hasher = KeyHasher::new(&context.health.get_identity());
-                    self.start_history(
-                        copy.finish()?,
-                        (files, fetcher),
-                        hasher,
-                        &context.settings,
-                    )?;
+                    self.start_history(copy.finish()?, (*files, fetcher), &context.health)?;
                 }
                 Ok(is_complete)
             }
-            Phase::History(copy, files, _) if copy.awaits_archive(files, &self.log) => {
-                let files = files.clone();
-                self.check_archive(&files, context)
-            }
-            Phase::History(copy, files, fetcher) => {
-                while !copy.is_index_behind()
-                    && !copy.awaits_archive(files, &self.log)
-                    && let Some(part) = fetcher.pop_part()
-                {
-                    self.part_count += 1;
-                    if !copy.store_part(part, files, &mut self.log)? {
-                        return Err(self.abandon("its own log contradicts the region's"));
+            Phase::History(copy, _) if copy.awaits_log_start(&self.log) => {
+                match copy.archive.check_objects()? {
+                    Ok(None) => {}
+                    Ok(Some(start)) => {
+                        self.log.restart_at(&self.disk, start, context.settings.log)?
                     }
+                    Err(failure) => return self.handle_failure(PartFailure::Archive(failure)),
+                }
+                Ok(true)
+            }
+            Phase::History(copy, fetcher) => {
+                let mut result = Ok(());
+                while result.is_ok()
+                    && !copy.is_index_behind()
+                    && !copy.awaits_log_start(&self.log)
+                    && let Some(part) = fetcher.peek_part()
+                {
+                    result = copy.store_part(part, &mut self.log)?;
+                    self.part_count += u64::from(result.is_ok() && fetcher.pop_part().is_some());
                 }
                 self.log.sync()?;
-                if copy.awaits_archive(files, &self.log) {
+                if let Err(failure) = result {
+                    return self.handle_failure(failure);
+                }
+                if copy.awaits_log_start(&self.log) {
                     return Ok(true);
                 }
                 if fetcher.is_empty() || is_progress_due(self.part_count) {
-                    copy.store_progress(&self.disk, files)?;
+                    copy.store_progress(&self.disk)?;
                 }
                 if !fetcher.is_empty() {
-                    return copy.maintain_index(files);
+                    return copy.maintain_index();
                 }
-                if copy.summarize_index(files)? {
+                if copy.summarize_index()? {
                     return Ok(true);
                 }
-                Progress::remove(&*self.disk)?;
+                copy.finish(&self.disk)?;
                 tracing::info!(height = copy.get_height(), "installed a snapshot");
                 Err(io::Error::new(io::ErrorKind::Interrupted, "the snapshot is installed"))
             }
@@ -239,37 +246,27 @@ impl Installer {
     }
 
     /// Returns whether the next step should follow at once.
-    fn check_archive(&mut self, files: &Files, context: &Context) -> io::Result<bool> {
-        let Context { genesis, settings, .. } = context;
-        let mut check = self.archive_check.take().unwrap_or_else(|| {
-            let archive_settings = settings.archive.clone();
-            ArchiveCheck::new(Archive::new(
-                archive_settings,
-                genesis,
-                context.region(),
-                files.clone(),
-            ))
-        });
-        match check.run_step(files)? {
-            CheckResult::Passed(start) => self.log.restart_at(&self.disk, start, settings.log)?,
-            CheckResult::Failed => {
+    fn handle_failure(&mut self, failure: PartFailure) -> io::Result<bool> {
+        match failure {
+            PartFailure::Contradiction => Err(self.abandon("its own log contradicts the region's")),
+            PartFailure::Archive(ArchiveFailure::Outage) => {
+                self.awaits_archive = true;
+                Ok(false)
+            }
+            PartFailure::Archive(ArchiveFailure::MissingObject) => {
                 tracing::warn!("the archive lacks old blocks, which the peers must then supply");
                 Progress::Started.store(&*self.disk)?;
                 (self.lacks_archive, self.phase) = (true, Phase::Offer(OfferSearch::default()));
-            }
-            result => {
-                self.archive_check = Some(check);
-                return Ok(matches!(result, CheckResult::Advanced));
+                Ok(true)
             }
         }
-        Ok(true)
     }
 
     /// The history can take hours to copy, so only peers that answer make the replica give it up.
     fn handle_stall(&mut self) -> io::Result<()> {
         self.advanced_at_us = None;
         match &self.phase {
-            Phase::History(_, _, fetcher) if fetcher.is_refused() => {
+            Phase::History(_, fetcher) if fetcher.is_refused() => {
                 Err(self.abandon("its peers cannot supply the history"))
             }
             Phase::History(..) => Ok(()),

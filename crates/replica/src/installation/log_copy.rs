@@ -27,31 +27,33 @@ impl LogCopy {
         self.writer.get_hard_state().commit_index + 1
     }
 
-    /// `entries` is the section's encoded page, or empty if the section precedes an earlier result
-    /// of [`Self::get_first_needed_index`] or ends by `archived_height`. Returns `false`, and changes
-    /// nothing, if the section contradicts an entry that is committed here.
-    pub fn append_section(
-        &mut self,
-        section: &Section,
-        entries: &[u8],
-        archived_height: u64,
-    ) -> io::Result<bool> {
+    pub fn get_reader(&self) -> &LogReader {
+        &self.reader
+    }
+
+    /// Returns the entries of `section`, if the log has committed them and they have its hash.
+    pub fn read_section(&self, section: &Section) -> io::Result<Option<Vec<Entry>>> {
+        let end_index = section.totals.height.min(self.readable_index) + 1;
+        let page = LogPage(self.reader.read_entries(section.first_height, end_index, u64::MAX)?);
+        Ok((page.compute_hash() == section.entries).then_some(page.0))
+    }
+
+    /// Returns whether all entries of `section` are local and committed.
+    pub fn has_section(&self, section: &Section) -> bool {
+        section.first_height >= self.reader.get_first_index()
+            && section.totals.height < self.get_first_needed_index()
+    }
+
+    /// Appends those of the section's `entries` that the log lacks. Returns `false`, and changes
+    /// nothing, if they contradict an entry that is committed here.
+    pub fn append_section(&mut self, section: &Section, entries: &[Entry]) -> io::Result<bool> {
         let first_index = section.first_height.max(self.reader.get_first_index());
         let last_index = section.totals.height;
-        let is_skipped = (self.get_first_needed_index()..=archived_height).contains(&last_index);
-        if is_skipped || entries.is_empty() && first_index > section.first_height {
-            return Ok(true);
-        }
         let end_index = last_index.min(self.readable_index) + 1;
-        let own = LogPage(self.reader.read_entries(first_index, end_index, u64::MAX)?);
-        if entries.is_empty() {
-            return Ok(own.compute_hash() == section.entries);
-        }
-        let LogPage(mut entries) = LogPage::decode(entries)?;
-        entries.retain(|entry| entry.index >= first_index);
-        let equal_count = own.0.iter().zip(&entries).take_while(|(own, new)| own == new).count();
-        let (old, new_entries): (_, &[Entry]) =
-            (self.writer.get_hard_state(), &entries[equal_count..]);
+        let own = self.reader.read_entries(first_index, end_index.max(first_index), u64::MAX)?;
+        let entries = &entries[entries.partition_point(|entry| entry.index < first_index)..];
+        let equal_count = own.iter().zip(entries).take_while(|(own, new)| own == new).count();
+        let (old, new_entries) = (self.writer.get_hard_state(), &entries[equal_count..]);
         if let Some(first) = new_entries.first() {
             if first.index <= old.commit_index {
                 return Ok(false);

@@ -9,7 +9,7 @@
 //! - While [`Progress`] is stored and not abandoned, no start uses the derived files.
 //! - The log only gains entries that the region has committed, so it is valid after any crash.
 
-mod archive_check;
+mod archive_copy;
 mod fetcher;
 mod history_copy;
 mod installer;

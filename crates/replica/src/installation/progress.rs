@@ -34,6 +34,8 @@ pub(crate) struct HistoryPlan {
     pub checkpoints: TreeHead,
     /// By region.
     pub outcomes: Vec<TreeHead>,
+    /// By region, the first hold batch that the snapshot needs.
+    pub first_unresolved_channel_batches: Vec<u64>,
 }
 
 impl Format for Progress {

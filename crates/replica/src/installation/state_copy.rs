@@ -86,7 +86,9 @@ impl StateCopy {
         writer.finish()?;
         let VerifiedOffer { certified, peers, compact_start, archived_height, .. } = self.offer;
         let outcomes = summary.peers.iter().map(|peer| peer.outcomes).collect();
+        let first_indexes = summary.peers.iter().map(|peer| peer.open_channel_batches.start);
         Ok(HistoryPlan {
+            first_unresolved_channel_batches: first_indexes.collect(),
             certified,
             peers,
             compact_start,

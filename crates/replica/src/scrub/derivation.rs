@@ -9,8 +9,12 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use zledger_types::MAX_REGION_COUNT;
 
+use super::Coverage;
 use crate::context::Context;
-use crate::history::{ExecutedBlock, History, INDEX_NAME, unpack_position};
+use crate::history::{ExecutedBlock, History, INDEX_NAME, find_partition_point, unpack_position};
+
+/// Replaces a count after a block that the pass omits.
+const UNKNOWN_COUNT: u64 = u64::MAX;
 
 /// What the blocks that the pass has verified imply.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,15 +62,39 @@ impl Derivation {
         }
         for (peer, end_sequence, resolution) in block.list_resolutions() {
             let count = &mut self.resolution_counts[peer.index()];
+            if *count == UNKNOWN_COUNT {
+                let file = &history.files.peers[peer.index()].resolutions;
+                let is_earlier = |index| Ok(file.read(index)?.1.position.height < block.height());
+                *count = find_partition_point(0..file.len(), is_earlier)?;
+            }
             history.files.verify_resolution(peer, *count, (end_sequence, resolution))?;
             *count += 1;
         }
         for (peer, channel_batch) in block.list_received_outcomes() {
             let count = &mut self.received_counts[peer.index()];
+            if *count == UNKNOWN_COUNT {
+                let length = history.files.peers[peer.index()].received_outcomes.records.len();
+                let is_earlier = |index| {
+                    Ok(history.read_outcomes(peer, index)?.first_sequence
+                        < channel_batch.first_sequence)
+                };
+                *count = find_partition_point(0..length, is_earlier)?;
+            }
             history.files.verify_received_outcomes(peer, *count, channel_batch)?;
             *count += 1;
         }
         Ok(self)
+    }
+
+    /// Records that the pass omits the next block.
+    pub fn skip_block(&mut self) {
+        self.resolution_counts.fill(UNKNOWN_COUNT);
+        self.received_counts.fill(UNKNOWN_COUNT);
+    }
+
+    /// Records that the [`Coverage`] no longer has any block that was added.
+    pub fn forget_keys(&mut self) {
+        self.keys.sum = 0;
     }
 
     /// `height` is that of the last block that was added.
@@ -85,7 +113,11 @@ impl KeyDigest {
 
 impl KeyScan {
     /// Returns the number of bytes read, or `None` at the end. A failed call changes nothing.
-    pub fn verify_next(&mut self, history: &History) -> io::Result<Option<u64>> {
+    pub fn verify_next(
+        &mut self,
+        history: &History,
+        coverage: &Coverage,
+    ) -> io::Result<Option<u64>> {
         let KeyDigest { max_height, mut sum, .. } = self.remainder;
         // Since the pass began, a start may have discarded the index to fill it again.
         if history.index.get_durable_height() < max_height {
@@ -98,7 +130,8 @@ impl KeyScan {
             return if sum == 0 { Ok(None) } else { Err(error) };
         };
         let (byte_count, next_key) = history.index.scan_pairs(first_key, |key, value| {
-            if unpack_position(value).height <= max_height {
+            let height = unpack_position(value).height;
+            if height <= max_height && coverage.has_height(height) {
                 sum = sum.wrapping_sub(self.remainder.hash_pair((key, value)));
             }
         })?;

@@ -2,6 +2,7 @@
 
 use zledger_flow_control::TokenBucket;
 
+use super::coverage::RANGE_COUNT;
 use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, ITEM_COST_BYTES};
 use crate::context::Context;
 
@@ -10,8 +11,9 @@ const MAX_CREDIT_MS: u64 = 250;
 /// A pass reads each block for the chain, the two trees of the activity index and the flow tables.
 const SCAN_COUNT: u64 = 4;
 /// An id takes this much in the index, and has up to two events.
-const ID_COST_BYTES: u64 = 20 + SCAN_COUNT * 2 * EVENT_COST_BYTES;
-const EMPTY_BLOCK_COST_BYTES: u64 = BLOCK_COST_BYTES + SCAN_COUNT * 8 * EVENT_COST_BYTES;
+const ID_BYTES: u64 = 20;
+const ID_SCAN_COST_BYTES: u64 = SCAN_COUNT * 2 * EVENT_COST_BYTES;
+const EMPTY_BLOCK_SCAN_COST_BYTES: u64 = SCAN_COUNT * 8 * EVENT_COST_BYTES;
 /// A checkpoint's size for each region.
 const HEAD_BYTES: u64 = 2 << 10;
 
@@ -68,10 +70,17 @@ fn get_required_rate(context: &Context) -> u64 {
     let (history, files) = (&context.history, &context.history.files);
     let item_count: u64 =
         files.list_channel_batch_and_checkpoint_files().map(|file| file.records.len()).sum();
+    let (height, archived_height) = (history.get_height(), history.log.get_first_index() - 1);
+    let read_count = height.saturating_sub(archived_height) + archived_height / RANGE_COUNT;
+    let pair_count = history.index.count_stored_pairs();
+    let read_pair_count =
+        u128::from(pair_count) * u128::from(read_count) / u128::from(height.max(1));
     // The snapshots and the activity index are smaller than the log.
     let cost_bytes = 2 * history.log.estimate_stored_bytes()
-        + history.get_height() * EMPTY_BLOCK_COST_BYTES
-        + history.index.count_stored_pairs() * ID_COST_BYTES
+        + height * BLOCK_COST_BYTES
+        + read_count * EMPTY_BLOCK_SCAN_COST_BYTES
+        + pair_count * ID_BYTES
+        + read_pair_count as u64 * ID_SCAN_COST_BYTES
         + item_count * 2 * ITEM_COST_BYTES
         + files.checkpoints.records.len() * HEAD_BYTES * files.peers.len() as u64;
     (cost_bytes * 1000).div_ceil(context.settings.max_scrub_pass_ms.max(1))

@@ -6,11 +6,13 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
 use zledger_merkle::compute_tree_head;
 use zledger_storage::{Disk, TreeFile};
+use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
-use super::Stage;
+use super::{Coverage, Stage};
 use crate::hint_file::{load_hint, store_hint};
 use crate::history::SCRUB_POSITION_NAME;
 
@@ -18,9 +20,25 @@ impl Format for Stage {
     const TAG: Tag = Tag::ScrubPosition;
 }
 
+/// Replaces a [`Stage`] in a pass that omits archived blocks.
+#[derive(Serialize, Deserialize)]
+struct PartialPosition<S>(S, Coverage);
+
+impl<S: Serialize> Format for PartialPosition<S> {
+    const TAG: Tag = Tag::ScrubPosition;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V4
+    }
+}
+
 /// Returns `None` unless an intact position in the history of `header_tree` is stored.
-pub(super) fn load_position(disk: &dyn Disk, header_tree: &TreeFile) -> Option<Stage> {
-    let mut stage = Stage::decode(&load_hint(disk, SCRUB_POSITION_NAME)?).ok()?;
+pub(super) fn load_position(disk: &dyn Disk, header_tree: &TreeFile) -> Option<(Stage, Coverage)> {
+    let bytes = load_hint(disk, SCRUB_POSITION_NAME)?;
+    let PartialPosition(mut stage, coverage) = match ProtocolVersion::of_encoding(&bytes) {
+        ProtocolVersion::V4 => PartialPosition::decode(&bytes).ok()?,
+        _ => PartialPosition(Stage::decode(&bytes).ok()?, Coverage::default()),
+    };
     if let Stage::Blocks { end_height, chain, .. } = &mut stage {
         let head = chain.headers.head();
         if head.size > header_tree.len() {
@@ -30,11 +48,19 @@ pub(super) fn load_position(disk: &dyn Disk, header_tree: &TreeFile) -> Option<S
             return None;
         }
     }
-    Some(stage)
+    Some((stage, coverage))
 }
 
-pub(super) fn store_position(disk: &dyn Disk, stage: &Stage) -> io::Result<()> {
-    store_hint(disk, SCRUB_POSITION_NAME, &stage.encode()).map(drop)
+pub(super) fn store_position(
+    disk: &dyn Disk,
+    stage: &Stage,
+    coverage: &Coverage,
+) -> io::Result<()> {
+    let bytes = match *coverage == Coverage::default() {
+        true => stage.encode(),
+        false => PartialPosition(stage, coverage.clone()).encode(),
+    };
+    store_hint(disk, SCRUB_POSITION_NAME, &bytes).map(drop)
 }
 
 pub(super) fn remove_position(disk: &dyn Disk) -> io::Result<()> {

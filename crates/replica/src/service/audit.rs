@@ -110,9 +110,6 @@ impl<P: Ports> Service<P> {
     /// Returns the encoding that `query` names, at the pace of the background budget.
     pub async fn read_retained_state(&self, query: StateQuery) -> Result<Vec<u8>, ServiceError> {
         self.wait_for_revocations().await?;
-        if !self.context.settings.are_state_roots_enabled {
-            return Err(ServiceError::NotFound("this release has no state roots".to_owned()));
-        }
         if self.context.history.get_view().administration.protocol_version < ProtocolVersion::V4 {
             let message = "the region has no state roots until protocol version 4 is active";
             return Err(ServiceError::NotFound(message.to_owned()));

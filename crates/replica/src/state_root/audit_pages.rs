@@ -38,8 +38,8 @@ impl Capture {
             let page_count =
                 summary.count_open_channel_batches().div_ceil(CHANNEL_BATCHES_PER_PAGE);
             if index < page_count {
-                let channel_batches = summary
-                    .read_channel_batches(&peer.holds.records, index * CHANNEL_BATCHES_PER_PAGE)?;
+                let channel_batches =
+                    summary.read_channel_batches(&peer.holds, index * CHANNEL_BATCHES_PER_PAGE)?;
                 let channel_batches =
                     channel_batches.iter().map(|channel_batch| HoldBatch::decode(channel_batch));
                 return Ok(Some(

@@ -128,7 +128,7 @@ impl Capture {
         let Some(region) = self.find_unhashed_outbox() else { return Ok(0) };
         let (peer, tree) = (&mut self.summary.peers[region], &mut self.outbox_trees[region]);
         let channel_batches =
-            peer.read_channel_batches(&files.peers[region].holds.records, peer.open_tree.size)?;
+            peer.read_channel_batches(&files.peers[region].holds, peer.open_tree.size)?;
         channel_batches.iter().for_each(|channel_batch| tree.push(hash_leaf(channel_batch)));
         peer.open_tree = tree.head();
         Ok(channel_batches.iter().map(|channel_batch| channel_batch.len() as u64).sum())
@@ -146,7 +146,6 @@ impl Capture {
             height: self.height,
             state: audit_state.compute_hash(),
             accounts: self.account_tree.head(),
-            ids: files.read_section(last_index)?.totals.ids,
             summary: build_summary_tree(&summary).head(),
             sections: compute_tree_head(&files.sections.tree, last_index + 1)?,
         };
@@ -170,7 +169,6 @@ fn verify_root(own: &StateRoot, root: &StateRoot) -> io::Result<()> {
     let parts = [
         ("state", own.state == root.state),
         ("accounts", own.accounts == root.accounts),
-        ("ids", own.ids == root.ids),
         ("summary", own.summary == root.summary),
         ("sections", own.sections == root.sections),
     ];
@@ -205,7 +203,6 @@ mod tests {
             height: 1,
             state: hash,
             accounts: tree,
-            ids: hash,
             summary: tree,
             sections: tree,
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use zledger_types::encoding::Format;
+use zledger_types::view::LARGE_BACKLOG_COUNT;
 use zledger_types::{CertifiedStateRoot, Control, ReplicaSignature, StateRoot};
 
 use crate::context::Context;
@@ -12,6 +13,9 @@ use crate::{ConsensusInput, Ports};
 const PROPOSAL_TIMEOUT_US: u64 = 2_000_000;
 /// A region with little work still gets a root this often.
 const MAX_CAPTURE_INTERVAL_US: u64 = 3_600_000_000;
+/// The same during a large backlog, whose drain may begin at any moment. Its root also reads every
+/// open hold.
+const MAX_BACKLOG_CAPTURE_INTERVAL_US: u64 = 6 * MAX_CAPTURE_INTERVAL_US;
 
 #[derive(Default)]
 pub(super) struct RootCertifier {
@@ -59,6 +63,12 @@ impl RootCertifier {
     }
 
     pub fn is_capture_due(&self, uncaptured_weight: u64, context: &Context, now_us: u64) -> bool {
+        let view = context.history.get_view();
+        let has_large_outbox =
+            view.peers.iter().any(|it| it.sent_count - it.resolved_count >= LARGE_BACKLOG_COUNT);
+        if has_large_outbox || view.list_large_backlog_peers().next().is_some() {
+            return now_us >= self.captured_at_us + MAX_BACKLOG_CAPTURE_INTERVAL_US;
+        }
         uncaptured_weight >= context.settings.state_root_interval
             || now_us >= self.captured_at_us + MAX_CAPTURE_INTERVAL_US
     }

@@ -123,7 +123,7 @@ impl StateRootActor {
             capture.retention.as_ref().is_some_and(|retention| now_us < retention.offer_end_us)
         };
         let capture = self.captures.iter().rfind(is_offered);
-        if capture.is_none() && context.settings.are_state_roots_enabled {
+        if capture.is_none() {
             self.certifier.propose_capture(true, context, ports);
         }
         create_offer(capture?, context)
@@ -172,10 +172,7 @@ impl StateRootActor {
     ) -> io::Result<u64> {
         let source_cost = self.source.run_step(&mut self.captures, context, ports)?;
         let version = context.history.get_view().administration.protocol_version;
-        if context.is_suspended
-            || !context.settings.are_state_roots_enabled
-            || version < ProtocolVersion::V4
-        {
+        if context.is_suspended || version < ProtocolVersion::V4 {
             return Ok(source_cost);
         }
         let page_count = self.captures.back_mut().map_or(0, Capture::hash_accounts);

@@ -7,8 +7,6 @@ use crate::history::{RunningTotals, SectionBuilder};
 
 /// Once the sections are current, the log is read only this often.
 const READ_INTERVAL_US: u64 = 1_000_000;
-/// Only a snapshot needs the sections to be durable. Until then, a sync only bounds their buffer.
-const SYNC_BYTES: u64 = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct SectionMaintainer {
@@ -17,7 +15,6 @@ pub(super) struct SectionMaintainer {
     /// Whether the last step left executed blocks unread.
     pub has_backlog: bool,
     next_read_us: u64,
-    unsynced_byte_count: u64,
 }
 
 impl SectionMaintainer {
@@ -41,10 +38,10 @@ impl SectionMaintainer {
         let (history, last_height) = (&context.history, context.get_stored_height());
         let builder = match &mut self.builder {
             Some(builder) => builder,
-            None => self.builder.insert(SectionBuilder::new(context.genesis.id(), &history.files)?),
+            None => self.builder.insert(SectionBuilder::new(&history.files)?),
         };
-        let (read_count, appended_count) = match builder.run_step(history, last_height) {
-            Ok(counts) => counts,
+        let read_count = match builder.run_step(history, last_height) {
+            Ok(read_count) => read_count,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
             // Opening an old log segment can fail for a lack of file descriptors. A failed write is
             // reported again by the next sync.
@@ -55,11 +52,6 @@ impl SectionMaintainer {
             }
         };
         self.has_backlog = builder.get_totals().height < last_height;
-        self.unsynced_byte_count += appended_count;
-        if self.unsynced_byte_count >= SYNC_BYTES {
-            self.unsynced_byte_count = 0;
-            history.files.sections.sync()?;
-        }
-        Ok(if self.has_backlog { read_count + appended_count } else { 0 })
+        Ok(if self.has_backlog { read_count } else { 0 })
     }
 }

@@ -163,7 +163,7 @@ fn read_part(
             let Some(indexes) = request.get_indexes(tree.head().size) else { return Ok(None) };
             let Ok(proof) = prove_range(tree, indexes, request.tree_size);
             let summary = &capture.summary.peers[region.index()];
-            let mut items = summary.read_channel_batches(&peer.holds.records, index)?;
+            let mut items = summary.read_channel_batches(&peer.holds, index)?;
             items.truncate(request.count as usize);
             Ok(Some(Part { items, proof, ..Part::default() }))
         }

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zledger_storage::RecordFile;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{CHANNEL_BATCHES_PER_PAGE, ProtocolVersion, TreeHead};
+
+use crate::history::HashedFile;
 
 pub(crate) const SUMMARY_PAGE_BYTES: usize = 128 << 10;
 
@@ -50,11 +51,12 @@ impl PeerSummary {
     /// Returns one page of the open channel batches, from the leaf `first_index` on.
     pub fn read_channel_batches(
         &self,
-        outbox: &RecordFile,
+        outbox: &HashedFile,
         first_index: u64,
     ) -> io::Result<Vec<Bytes>> {
         let start = self.open_channel_batches.start + first_index;
-        outbox
-            .read_range(start..self.open_channel_batches.end.min(start + CHANNEL_BATCHES_PER_PAGE))
+        outbox.read_verified_range(
+            start..self.open_channel_batches.end.min(start + CHANNEL_BATCHES_PER_PAGE),
+        )
     }
 }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_replica::{ArchiveDestination, ArchiveSettings, DiskOrigin, MemoryArchive};
-use zledger_storage::Disk;
+use zledger_storage::{Disk, LogRepair};
 use zledger_types::BankId;
 use zledger_types::service::{ServiceError, StorageStatus};
 
-use crate::corruption::{Corruption, corrupt_file};
+use crate::corruption::{Corruption, corrupt_file, forge_bits, read_file};
+use crate::read_errors::make_log_unreadable;
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns a region of three replicas with a store for each name, and a history that fills objects.
@@ -19,7 +20,6 @@ fn create_region(names: &[&str], is_replicated: bool) -> (Region, Vec<Arc<Memory
     let destinations =
         stores.iter().map(|store| ArchiveDestination { store: store.clone(), is_replicated });
     let mut region = Region::create(3, 40);
-    region.settings.are_state_roots_enabled = true;
     region.settings.state_root_interval = 200;
     region.settings.archive = ArchiveSettings {
         destinations: destinations.collect(),
@@ -228,4 +228,125 @@ fn corruption_to_any_local_file_loses_nothing() {
         region.send_transfers(8);
         region.check_history();
     }
+}
+
+/// Runs enough passes of the scrub for each archived block to be in one.
+fn scrub_whole_archive(region: &mut Region) {
+    (0..9).for_each(|_| region.wait_until_repaired());
+}
+
+#[test]
+fn scrub_finds_forged_indexes_of_archived_history() {
+    for prefix in ["derived-ids.run-", "derived-activity-segments"] {
+        let (mut region, _stores) = create_region(&["a"], true);
+        // A leaf of the activity index has 32 segments, each of over 1,000 transfers.
+        let transfer_count = if prefix == "derived-ids.run-" { 0 } else { 34 * 1024 };
+        region.settings.index.memtable_entries = if transfer_count > 0 { 8192 } else { 64 };
+        region.settings.scrub_bytes_per_second = 64 << 20;
+        region.start_all();
+        for numbers in Vec::from_iter(1 << 20..(1 << 20) + transfer_count).chunks(1024) {
+            let rejected = numbers.iter().map(|&number| build_transfer(number, get_account(0, 9)));
+            let leader = region.wait_for_leader();
+            region.submit(leader, rejected.collect()).unwrap();
+        }
+        region.run_for(5000);
+        region.send_transfers(300);
+        wait_until_removed(&mut region);
+        scrub_whole_archive(&mut region);
+        assert_eq!(get_storage(&region, 0).damage_count, 0);
+        region.kill(0);
+        let disk = region.machines[0].disk.clone();
+        if transfer_count == 0 {
+            let name = disk.list().unwrap().into_iter().find(|it| it.starts_with(prefix)).unwrap();
+            forge_bits(&disk, &name, read_file(&disk, &name).len() - 4096, 0);
+        } else {
+            forge_bits(&disk, prefix, 32 + 3, 0);
+        }
+        region.start(0);
+        scrub_whole_archive(&mut region);
+        assert_eq!(get_storage(&region, 0).damage_count, 1, "{prefix}");
+        region.check_history();
+    }
+}
+
+#[test]
+fn scrub_ends_its_passes_without_a_finding_in_an_outage_of_the_archive() {
+    let (mut region, stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    stores[0].is_down.store(true, Ordering::Relaxed);
+    scrub_whole_archive(&mut region);
+    assert!(region.list_indexes().all(|index| get_storage(&region, index).damage_count == 0));
+}
+
+#[test]
+fn transient_read_errors_of_every_log_start_lose_nothing() {
+    let (mut region, _stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    region.kill_all();
+    for index in region.list_indexes() {
+        for name in ["log-start", "log-start.copy"] {
+            region.machines[index].disk.make_unreadable(name, 0).unwrap();
+        }
+        _ = region.try_start(index);
+    }
+    region.run_for(5000);
+    region.machines.iter().for_each(|machine| machine.disk.clear_read_errors());
+    region.start_all();
+    region.check_history();
+}
+
+#[test]
+fn segments_that_a_retained_log_shares_are_not_removed() {
+    let (mut region, _stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    let index = (region.wait_for_leader() + 1) % 3;
+    region.cut_power(index, 0);
+    let (disk, start) = (region.machines[index].disk.clone(), "log-start");
+    let start_bytes = read_file(&disk, start);
+    make_log_unreadable(&region, index);
+    for name in [start, "log-start.copy"] {
+        disk.create(name).unwrap().write_at(0, &start_bytes).unwrap();
+    }
+    LogRepair::keep_retained_segments(&disk).unwrap();
+    region.start(index);
+    region.wait_until("it is ready", |region| region.is_ready(index));
+    let first_height = get_storage(&region, index).first_local_height;
+    let other_height = get_storage(&region, (index + 1) % 3).first_local_height;
+    region.send_transfers(300);
+    region.run_for(20_000);
+    assert!(get_storage(&region, (index + 1) % 3).first_local_height > other_height);
+    assert_eq!(get_storage(&region, index).first_local_height, first_height);
+    let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("retained-"));
+    Vec::from_iter(names).iter().for_each(|name| disk.remove(name).unwrap());
+    region.wait_until("the segments are removed", |region| {
+        get_storage(region, index).first_local_height > first_height
+    });
+    region.check_history();
+}
+
+#[test]
+fn installation_waits_for_the_archive_and_refuses_an_altered_object() {
+    let (mut region, stores) = create_region(&["a", "b"], true);
+    wait_until_removed(&mut region);
+    for object in stores[0].objects.lock().values_mut() {
+        let mut bytes = object.to_vec();
+        bytes[8192 + 20] ^= 1;
+        *object = bytes.into();
+    }
+    stores[1].is_down.store(true, Ordering::Relaxed);
+    region.format(2, DiskOrigin::Replaced);
+    region.start(2);
+    region.run_for(20_000);
+    assert!(region.get_status(2).waiting_for.unwrap().ends_with("the archive"));
+    stores[1].is_down.store(false, Ordering::Relaxed);
+    region.wait_until("it has installed", |region| region.get_status(2).height > 0);
+    assert!(get_storage(&region, 2).first_local_height > 100);
+    region.check_history();
+}
+
+#[test]
+fn power_cut_at_any_disk_operation_of_an_installation_from_the_archive_loses_nothing() {
+    let (mut region, _stores) = create_region(&["a"], true);
+    wait_until_removed(&mut region);
+    crate::installation::cut_power_during_installations(&mut region, 2, 13);
 }

@@ -8,6 +8,7 @@ use zledger_types::{Block, CertifiedHead, Command, Control, LinkMode, LinkState,
 
 use crate::region::Region;
 use crate::release_plans::{propose_commands, send_commands};
+use crate::state_roots::{enable_roots, get_root_height};
 
 const PEER: RegionId = RegionId(1);
 
@@ -89,4 +90,27 @@ fn ids_of_postponed_flushes_survive_a_power_loss() {
     region.start(0);
     region.wait_until("the replica is ready", |region| region.is_ready(0));
     region.check_resends(0);
+}
+
+#[test]
+fn no_state_is_captured_from_a_large_backlog_until_a_minute_after_its_drain() {
+    let mut region = Region::create(3, 4);
+    enable_roots(&mut region);
+    let head_command = create_head_command(&region, 1, 1_000_000);
+    propose_commands(&mut region, [head_command, create_link_command(LinkMode::Autonomous)]);
+    let height = get_root_height(&region, 0);
+    let send_load = |region: &mut Region, duration_s| {
+        for _ in 0..2 * duration_s {
+            region.send_transfers(1);
+            region.run_for(500);
+        }
+        get_root_height(region, 0)
+    };
+    assert_eq!(send_load(&mut region, 20), height, "in the outage");
+    send_commands(&mut region, [create_link_command(LinkMode::Reconciling)]);
+    assert_eq!(send_load(&mut region, 5), height, "in the drain");
+    let head_command = create_head_command(&region, 2, 0);
+    send_commands(&mut region, [head_command, create_link_command(LinkMode::Connected)]);
+    assert_eq!(send_load(&mut region, 60), height, "after the drain");
+    region.wait_until("an idle region has a root", |region| get_root_height(region, 0) > height);
 }

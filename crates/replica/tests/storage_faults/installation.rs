@@ -1,11 +1,14 @@
 //! A replica without a snapshot installs one from its peers, instead of executing the log.
 
+use std::sync::Arc;
+
 use zledger_replica::DiskOrigin;
-use zledger_storage::{Disk, Fault};
-use zledger_types::Request;
+use zledger_storage::{Disk, Fault, SnapshotReader};
 use zledger_types::service::Status;
+use zledger_types::{BankId, PaymentLookup, Request, Transfer, TransferId};
 
 use crate::corruption::{Corruption, corrupt_file, remove_files, rewrite_first_transfer};
+use crate::foreign_files::copy_files;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 use crate::state_roots::{enable_roots, get_root_height};
 
@@ -26,7 +29,7 @@ fn is_installing(region: &Region, index: usize, part_name: &str) -> bool {
 
 /// Requires the replica to start from a root, and to execute no block below it.
 #[track_caller]
-fn wait_until_installed(region: &mut Region, index: usize) {
+pub fn wait_until_installed(region: &mut Region, index: usize) {
     region.wait_until("it has a state", |region| region.get_status(index).height > 0);
     assert_eq!(region.get_status(index).height, get_root_height(region, index));
 }
@@ -64,6 +67,60 @@ fn wiped_or_restored_replica_installs_and_stays_behind_until_it_rejoins() {
 }
 
 #[test]
+fn installed_replica_finds_a_payment_by_its_secondary_keys() {
+    let (mut region, index) = create_region(3);
+    let Request::Transfer(transfer) = build_transfer(0, get_account(0, 9)) else { unreachable!() };
+    let reference = Some("E [pacs.008 digest=0123456789abcdef]".into());
+    let payment = Transfer { id: TransferId([0x80; 16]), reference, ..transfer };
+    let keys = payment.list_payment_keys();
+    assert!(!keys.is_empty());
+    let leader = region.wait_for_leader();
+    region.submit(leader, vec![Request::Transfer(payment.clone())]).unwrap();
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    wait_until_installed(&mut region, index);
+    region.wait_until("it is ready", |region| region.is_ready(index));
+    let service = region.get_service(index);
+    for key in keys {
+        let lookup = PaymentLookup { ids: Vec::new(), keys: [(key, 1)].into() };
+        let records = region.run_to_completion(service.find_payments(BankId(1), lookup)).unwrap();
+        assert_eq!(records.into_transfers(), std::slice::from_ref(&payment));
+    }
+    region.check_history();
+    assert_eq!(region.get_status(index).storage.damage_count, 0);
+}
+
+#[test]
+fn identity_from_before_an_installation_hides_no_transfer() {
+    let (mut region, index) = create_region(3);
+    region.settings.scrub_bytes_per_second = 0;
+    region.format(index, DiskOrigin::Replaced);
+    let earlier = zledger_storage::MemoryDisk::new();
+    copy_files(&region.machines[index].disk, &earlier, "identity");
+    region.start(index);
+    wait_until_installed(&mut region, index);
+    region.kill(index);
+    copy_files(&earlier, &region.machines[index].disk, "identity");
+    region.start(index);
+    region.wait_until("it is ready", |region| region.is_ready(index));
+    let service = region.get_service(index);
+    let read = service.read_transfers(BankId(1), vec![TransferId([0; 16])]);
+    assert_eq!(region.run_to_completion(read).unwrap().iter().flatten().count(), 1);
+}
+
+#[test]
+fn installed_snapshot_has_the_fingerprint_of_the_derived_files() {
+    let (mut region, index) = create_region(3);
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    wait_until_installed(&mut region, index);
+    let disk = Arc::new(region.machines[index].disk.clone());
+    let mut snapshot = SnapshotReader::open_latest(disk).unwrap().unwrap();
+    assert_eq!(snapshot.height(), get_root_height(&region, index));
+    assert!(snapshot.read_trailer().unwrap().is_some());
+}
+
+#[test]
 fn installed_replica_has_the_open_holds() {
     let (mut region, index) = create_region(3);
     let account = get_account(0, 3);
@@ -98,7 +155,12 @@ fn installed_replica_has_the_open_holds() {
 #[test]
 fn power_cut_at_any_disk_operation_loses_nothing() {
     let (mut region, index) = create_region(3);
-    for operation_count in (0..).step_by(7) {
+    cut_power_during_installations(&mut region, index, 7);
+}
+
+/// Replaces the replica repeatedly, and cuts its power `step` disk operations later each time.
+pub fn cut_power_during_installations(region: &mut Region, index: usize, step: usize) {
+    for operation_count in (0..).step_by(step) {
         region.kill(index);
         region.format(index, DiskOrigin::Replaced);
         region.start(index);
@@ -112,7 +174,7 @@ fn power_cut_at_any_disk_operation_loses_nothing() {
         region.machines[index].disk.set_fault(None);
         region.cut_power(index, operation_count);
         region.start(index);
-        wait_until_installed(&mut region, index);
+        wait_until_installed(region, index);
         region.wait_until("it is ready", |region| region.is_ready(index));
         region.check_responses(index);
         assert_eq!(region.get_status(index).storage.damage_count, 0, "{operation_count}");

@@ -1,8 +1,9 @@
 //! Every replica compares the leader's release plans with its own outbox.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use zledger_replica::{ConsensusInput, Ports};
+use zledger_replica::{ConsensusInput, DiskOrigin, Ports};
 use zledger_state::{Ledger, MemoryOutbox};
 use zledger_storage::Disk;
 use zledger_types::service::{Acknowledgement, ReceiptMode, RequestResult};
@@ -11,7 +12,9 @@ use zledger_types::{
     OutcomeBatch, RegionId, ReleasePlan, Request, SupplyChange, Transfer, TransferId,
 };
 
+use crate::installation::wait_until_installed;
 use crate::region::{Region, build_transfer, get_account};
+use crate::state_roots::enable_roots;
 
 const PEER: RegionId = RegionId(1);
 const RIGHT_PAYER: u64 = 1;
@@ -71,8 +74,9 @@ fn create_region_with_decided_holds(count: u64) -> (Region, Vec<u64>) {
     (region, times_ms.collect())
 }
 
-/// Releases each of the first `count` holds by a plan of its own. The last one names `last_payer`.
-fn release_holds(region: &mut Region, count: u64, last_payer: u64, times_ms: &[u64]) {
+/// Releases each hold of `sequences` by a plan of its own. The last one names `last_payer`.
+fn release_holds(region: &mut Region, sequences: Range<u64>, last_payer: u64, times_ms: &[u64]) {
+    let count = sequences.end;
     let create_command = |first_sequence| {
         let outcomes = OutcomeBatch { first_sequence, count: 1, refusals: Vec::new() };
         let payer = if outcomes.get_end() == count { last_payer } else { RIGHT_PAYER };
@@ -82,7 +86,7 @@ fn release_holds(region: &mut Region, count: u64, last_payer: u64, times_ms: &[u
         let plan = ReleasePlan::new(&outcomes, [&create_hold(first_sequence, payer)], next_hold);
         Command::DeliverPlannedOutcomes(PEER, outcomes, plan.unwrap().into())
     };
-    propose_commands(region, (0..count).map(create_command));
+    propose_commands(region, sequences.map(create_command));
     region.wait_until("every replica has released the holds", |region| {
         region.list_indexes().all(|index| region.get_status(index).links[0].resolved_count == count)
     });
@@ -109,7 +113,7 @@ fn wait_for_snapshots(region: &mut Region) {
 #[test]
 fn right_plans_raise_no_alarm() {
     let (mut region, times_ms) = create_region_with_decided_holds(600);
-    release_holds(&mut region, 600, RIGHT_PAYER, &times_ms);
+    release_holds(&mut region, 0..600, RIGHT_PAYER, &times_ms);
     wait_for_snapshots(&mut region);
     assert_eq!(list_findings(&region), [None, None, None]);
 }
@@ -118,7 +122,7 @@ fn right_plans_raise_no_alarm() {
 fn plan_with_another_payer_raises_an_alarm_on_every_replica_and_stops_none() {
     let (mut region, times_ms) = create_region_with_decided_holds(3);
     region.stops_at_failure = true;
-    release_holds(&mut region, 3, WRONG_PAYER, &times_ms);
+    release_holds(&mut region, 0..3, WRONG_PAYER, &times_ms);
     let findings = list_findings(&region);
     let cause = findings[0].clone().unwrap();
     assert!(
@@ -141,7 +145,7 @@ fn plan_with_another_payer_raises_an_alarm_on_every_replica_and_stops_none() {
 #[test]
 fn plan_with_another_time_raises_an_alarm() {
     let (mut region, times_ms) = create_region_with_decided_holds(1);
-    release_holds(&mut region, 1, RIGHT_PAYER, &[times_ms[0], times_ms[1] + 1]);
+    release_holds(&mut region, 0..1, RIGHT_PAYER, &[times_ms[0], times_ms[1] + 1]);
     assert!(list_findings(&region).iter().all(Option::is_some));
 }
 
@@ -149,7 +153,7 @@ fn plan_with_another_time_raises_an_alarm() {
 fn restart_before_the_comparison_does_not_omit_it() {
     let (mut region, times_ms) = create_region_with_decided_holds(1);
     region.machines[0].is_maintenance_stalled = true;
-    release_holds(&mut region, 1, WRONG_PAYER, &times_ms);
+    release_holds(&mut region, 0..1, WRONG_PAYER, &times_ms);
     assert_eq!(list_findings(&region)[0], None);
     region.start(0);
     region.machines[0].is_maintenance_stalled = false;
@@ -166,9 +170,26 @@ fn snapshot_waits_for_the_comparison() {
     region.wait_until("replica 0 is ready", |region| region.is_ready(0));
     let height = get_snapshot_height(&region, 0);
     region.machines[0].is_maintenance_stalled = true;
-    release_holds(&mut region, 4000, WRONG_PAYER, &times_ms);
+    release_holds(&mut region, 0..4000, WRONG_PAYER, &times_ms);
     region.run_for(3000);
     region.machines[0].is_maintenance_stalled = false;
     region.wait_until("the next snapshot", |region| get_snapshot_height(region, 0) > height);
     assert!(list_findings(&region)[0].is_some());
+}
+
+#[test]
+fn replica_that_is_installed_during_a_drain_compares_the_later_plans() {
+    let (mut region, times_ms) = create_region_with_decided_holds(600);
+    enable_roots(&mut region);
+    release_holds(&mut region, 0..300, RIGHT_PAYER, &times_ms);
+    let index = (region.wait_for_leader() + 1) % 3;
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    wait_until_installed(&mut region, index);
+    release_holds(&mut region, 300..599, RIGHT_PAYER, &times_ms);
+    region.wait_until_repaired();
+    assert_eq!(list_findings(&region), [None, None, None]);
+    release_holds(&mut region, 599..600, WRONG_PAYER, &times_ms);
+    assert!(list_findings(&region).iter().all(Option::is_some));
+    assert_eq!(region.get_status(index).storage.damage_count, 0);
 }

@@ -10,7 +10,6 @@ pub fn get_root_height(region: &Region, index: usize) -> u64 {
 
 /// Restarts all replicas with a short interval, and waits until each has a root.
 pub fn enable_roots(region: &mut Region) {
-    region.settings.are_state_roots_enabled = true;
     region.settings.state_root_interval = 100;
     region.start_all();
     region.wait_until("every replica has a root", |region| {
@@ -35,11 +34,8 @@ fn roots_follow_the_work_and_survive_a_restart() {
 }
 
 #[test]
-fn region_has_no_roots_by_default() {
-    let mut region = Region::create(3, 0);
-    region.settings.state_root_interval = 100;
-    region.start_all();
-    region.send_transfers(400);
+fn replica_executes_a_history_that_has_no_root_yet() {
+    let mut region = Region::create(3, 400);
     region.format(0, DiskOrigin::Replaced);
     region.start(0);
     region.check_history();

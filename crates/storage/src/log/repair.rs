@@ -126,6 +126,12 @@ impl LogRepair {
         retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
     }
 
+    /// Returns whether a repair has retained segments. They share the earlier ones with the log, and
+    /// are unusable once the log starts after them.
+    pub fn has_retained_segments(disk: &dyn Disk) -> io::Result<bool> {
+        retention::has_generations(disk)
+    }
+
     /// Returns whether [`Self::remove_retained_segments`] would remove anything.
     pub fn has_removable_segments(disk: &dyn Disk) -> io::Result<bool> {
         retention::has_removable_generations(disk)

@@ -5,8 +5,8 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{Entry, HardState, LogSource};
 
-use crate::Disk;
 use crate::format::{Magic, read_value, store_value};
+use crate::{Disk, is_read_error};
 
 const MAGIC: Magic = *b"ZLLOGBEG";
 /// Nothing else says where the log starts, so there are two copies.
@@ -79,7 +79,10 @@ impl LogStart {
             [Ok(start), _] | [Err(_), Ok(start)] => start,
             // The log then lacks its first segments, and is repaired like any other that does.
             [Err(first), Err(second)] => {
-                let is_corruption = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+                // A copy that the device cannot read may be intact, and so may fail on every replica.
+                let is_corruption = |error: &io::Error| {
+                    error.kind() == io::ErrorKind::InvalidData && !is_read_error(error)
+                };
                 if let Some(error) = [first, second].into_iter().find(|error| !is_corruption(error))
                 {
                     return Err(error);

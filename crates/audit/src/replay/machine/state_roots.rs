@@ -9,7 +9,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
-    Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
+    Hash, Head, StateRoot, TreeHead,
 };
 
 use super::Machine;
@@ -25,12 +25,11 @@ use crate::replay::{Fault, require_rule};
 struct Digests {
     state: Hash,
     accounts: TreeHead,
-    ids: Hash,
 }
 
 impl From<&StateRoot> for Digests {
     fn from(root: &StateRoot) -> Self {
-        Self { state: root.state, accounts: root.accounts, ids: root.ids }
+        Self { state: root.state, accounts: root.accounts }
     }
 }
 
@@ -45,7 +44,6 @@ pub struct StateRoots {
     /// The number of later roots that were recorded and recomputed, and the height of the last.
     pub verified_count: u64,
     pub verified_height: Option<u64>,
-    ids: Hash,
     /// By the height of each capture.
     captures: BTreeMap<u64, Digests>,
 }
@@ -111,6 +109,7 @@ impl Machine {
         (machine.time_ms, machine.accounts_height) = (head.time_ms, head.accounts_height);
         (machine.headers, machine.last_hash) = (state.headers, state.last_header);
         (machine.administration, machine.membership) = (state.administration, state.membership);
+        machine.has_global_base = state.has_global_base;
         let start_checkpoints = CheckpointChain {
             tree: state.checkpoints,
             last: state.latest_checkpoint,
@@ -125,7 +124,6 @@ impl Machine {
             start_height: root.height,
             start_headers: machine.headers.clone(),
             start_checkpoints,
-            ids: root.ids,
             captures: [(root.height, root.into())].into(),
             ..StateRoots::default()
         };
@@ -145,25 +143,12 @@ impl Machine {
         Ok(machine)
     }
 
-    /// Adds the ids of the replayed `block`, and computes the root if it has a capture.
-    pub(super) fn extend_roots(
-        &mut self,
-        genesis: &Genesis,
-        block: &ExportedBlock,
-        head: Option<&Head>,
-    ) {
-        let (ledger, height) = (genesis.id(), block.header.height);
-        let ids = (0..).zip(&block.events).filter_map(|(index, event)| {
-            get_key(event).map(|(role, key)| (index, IdFingerprint::compute(&ledger, role, key)))
-        });
-        let link = IdLink { previous: self.roots.ids, height, ids: ids.collect() };
-        if !link.ids.is_empty() {
-            self.roots.ids = link.compute_hash();
-        }
+    /// Computes the root if the replayed `block` has a capture.
+    pub(super) fn extend_roots(&mut self, block: &ExportedBlock, head: Option<&Head>) {
         let is_capture = |event: &Event| matches!(event, Event::Control(control) if matches!(**control, Control::CaptureState { .. }));
         if let Some(head) = head.filter(|_| block.events.iter().any(is_capture)) {
             let digests = self.compute_digests(head.clone());
-            self.roots.captures.insert(height, digests);
+            self.roots.captures.insert(block.header.height, digests);
         }
     }
 
@@ -175,25 +160,14 @@ impl Machine {
             checkpoints: self.global_log.tree.clone(),
             latest_checkpoint: self.global_log.latest.clone(),
             uncommitted: self.global_log.uncommitted.clone(),
+            has_global_base: self.has_global_base,
             administration: self.administration.clone(),
             membership: self.membership.clone(),
             channels: self.channels.iter().map(Channel::describe_state).collect(),
         };
         let mut accounts = Frontier::default();
         self.accounts.list_pages().for_each(|page| accounts.push(page.compute_hash()));
-        Digests { state: state.compute_hash(), accounts: accounts.head(), ids: self.roots.ids }
-    }
-}
-
-/// Returns the role and the key of an event that has one.
-fn get_key(event: &Event) -> Option<(u8, RequestKey)> {
-    match event {
-        Event::Request { request, .. } => Some((0, request.get_key()?)),
-        Event::Decision { transfer, .. } => Some((1, transfer.get_key())),
-        Event::Cancellation { transfer, .. } => Some((2, transfer.get_key())),
-        Event::Release { .. } | Event::Refund { .. } | Event::Skip { .. } | Event::Control(_) => {
-            None
-        }
+        Digests { state: state.compute_hash(), accounts: accounts.head() }
     }
 }
 

@@ -91,7 +91,6 @@ async fn readmission_after_a_closure_ends_every_hold_once() {
 }
 
 /// The auditor recomputes the state that the closure and the readmission have left.
-#[cfg(feature = "unfinished")]
 #[tokio::test]
 async fn state_roots_after_a_closure_and_a_readmission_verify() {
     let cluster = TestCluster::start_with_options(&REGIONS, 1, |options| {

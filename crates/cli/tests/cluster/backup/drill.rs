@@ -203,7 +203,6 @@ async fn lost_funding_is_a_listed_shortfall_and_old_evidence_stays_verifiable() 
     readmit_with_shortfall(&TestCluster::start_without_detours(&REGIONS, 1).await).await;
 }
 
-#[cfg(feature = "unfinished")]
 #[tokio::test]
 async fn state_root_of_a_new_epoch_has_the_readmission() {
     let cluster = TestCluster::start_with_options(&REGIONS, 1, |options| {

@@ -9,7 +9,9 @@ use super::table::Table;
 use super::{TABLES_NAME, finish_table, read_table_before};
 use crate::activity::indexer::SEGMENT_WEIGHT;
 use crate::activity::verifier::WEIGHT_COST_BYTES;
+use crate::archive::is_archive_error;
 use crate::history::History;
+use crate::scrub::Coverage;
 
 /// The position of a verification. After a restart it continues at the start of its table.
 #[derive(Serialize, Deserialize)]
@@ -35,17 +37,27 @@ impl FlowVerifier {
         }
     }
 
-    /// Returns the cost in bytes, or `None` at the end.
-    pub fn verify_next(&mut self, history: &History) -> io::Result<Option<u64>> {
+    /// Returns the cost in bytes, or `None` at the end. A table is omitted unless `coverage` has its first
+    /// block, and the archive supplies what it needs.
+    pub fn verify_next(
+        &mut self,
+        history: &History,
+        coverage: &Coverage,
+    ) -> io::Result<Option<u64>> {
         if let Some(cause) = &self.finding {
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause.clone()));
         }
-        self.run_step(history).inspect_err(|error| {
+        let result = self.run_step(history, coverage);
+        if result.as_ref().is_err_and(is_archive_error) {
+            self.index += 1;
+            return Ok(Some(0));
+        }
+        result.inspect_err(|error| {
             self.finding = (error.kind() == io::ErrorKind::InvalidData).then(|| error.to_string());
         })
     }
 
-    fn run_step(&mut self, history: &History) -> io::Result<Option<u64>> {
+    fn run_step(&mut self, history: &History, coverage: &Coverage) -> io::Result<Option<u64>> {
         let (tables, index) = (&history.files.activity.flows.tables, self.index);
         // A restart truncates the tables.
         if index >= self.table_count.min(tables.len()) {
@@ -55,6 +67,10 @@ impl FlowVerifier {
             Some(progress) => progress,
             None => {
                 let mut table = read_table_before(tables, index)?;
+                if !coverage.has_height(table.height + 1) {
+                    self.index += 1;
+                    return Ok(Some(0));
+                }
                 table.cancellations.clear();
                 (table, 0)
             }

@@ -89,8 +89,12 @@ fn are_generations_permanent(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == PERMANENT_NAME))
 }
 
+pub(super) fn has_generations(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(!Generation::list_all(disk)?.is_empty())
+}
+
 pub(super) fn has_removable_generations(disk: &dyn Disk) -> io::Result<bool> {
-    Ok(!Generation::list_all(disk)?.is_empty() && !are_generations_permanent(disk)?)
+    Ok(has_generations(disk)? && !are_generations_permanent(disk)?)
 }
 
 pub(super) fn make_generations_permanent(disk: &dyn Disk) -> io::Result<()> {
