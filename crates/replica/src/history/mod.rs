@@ -15,7 +15,6 @@ mod key_probe;
 mod outcomes;
 mod outline;
 mod payments;
-mod preparer;
 mod reader;
 mod record_hashes;
 mod resolutions;
@@ -53,7 +52,6 @@ use self::key_hasher::KeyHasher;
 pub(crate) use self::outcomes::find_partition_point;
 use self::outline::OutlineCache;
 use self::payments::FoundingBanks;
-use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
@@ -85,7 +83,6 @@ pub(crate) struct History {
     /// Maps the keyed hash of a side and a request key to the position of its first event, and
     /// that of a secondary key to the position of each of its events.
     pub index: Index,
-    pub preparer: Preparer,
     index_hasher: KeyHasher,
     genesis: Arc<Genesis>,
     founding_banks: FoundingBanks,
@@ -120,7 +117,6 @@ impl History {
             files,
             index,
             index_hasher: KeyHasher::new(index_secret),
-            preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
             digests: BlockDigests::default(),
