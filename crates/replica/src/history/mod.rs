@@ -172,7 +172,7 @@ impl History {
     /// above `durable_height` stay cached. `payload` is that of the block's log entry.
     pub fn append(
         &self,
-        block: ExecutedBlock,
+        mut block: ExecutedBlock,
         payload: &[u8],
         header_hash: Hash,
         checkpoints: &[Arc<Checkpoint>],
@@ -189,6 +189,7 @@ impl History {
         let record = block.record.encode();
         self.append_derived_items(&block, &record, header_hash)?;
         self.digests.record_block(block.height(), block.get_weight(), payload, &record);
+        block.free_drain_data();
         let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));
