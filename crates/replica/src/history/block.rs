@@ -125,6 +125,13 @@ impl ExecutedBlock {
         EMPTY_BLOCK_WEIGHT + requests.chain(commands).sum::<usize>()
     }
 
+    /// Returns the number of events that have a leaf of their own.
+    pub fn count_unshared_leaves(&self) -> usize {
+        let shared = self.list_packed_holds().filter(|packed| packed.has_shared_leaf());
+        let shared_count = shared.map(PackedHolds::get_transfer_count).sum();
+        (self.record.header.events.size as usize).saturating_sub(shared_count)
+    }
+
     /// Returns the memory that the decoded block occupies, in units of one transfer.
     pub fn estimate_memory_weight(&self) -> usize {
         /// A head's counters for one currency and channel encode to as few as 11 bytes, and

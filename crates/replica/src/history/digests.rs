@@ -10,8 +10,11 @@ use parking_lot::Mutex;
 use zledger_merkle::{hash_children, hash_leaf};
 use zledger_types::Hash;
 
-/// A lighter block gets no digest, so that live traffic does not evict those of a backlog.
-const MIN_BLOCK_WEIGHT: usize = 256;
+/// A smaller block gets no digest, so that live traffic does not evict those of a backlog.
+const MIN_LEAF_COUNT: usize = 256;
+/// A leaf and its node take three compressions. A digest of more bytes than that, as for a drain's
+/// shared leaves, would cost every executor and save no reader anything.
+const HASHED_BYTES_PER_LEAF: usize = 3 * 64;
 /// They take 2.6 MB, and cover at least 16 million transfers.
 const MAX_DIGEST_COUNT: usize = 1 << 16;
 
@@ -20,9 +23,10 @@ const MAX_DIGEST_COUNT: usize = 1 << 16;
 pub(super) struct BlockDigests(Mutex<VecDeque<(u64, Hash)>>);
 
 impl BlockDigests {
-    /// Records the `payload` and the encoded `record` of the block that was just executed.
-    pub fn record_block(&self, height: u64, weight: usize, payload: &[u8], record: &[u8]) {
-        if weight < MIN_BLOCK_WEIGHT {
+    /// Records the `payload` and the encoded `record` of the block that was just executed, which has
+    /// `leaf_count` events with leaves of their own.
+    pub fn record_block(&self, height: u64, leaf_count: usize, payload: &[u8], record: &[u8]) {
+        if leaf_count < MIN_LEAF_COUNT || leaf_count * HASHED_BYTES_PER_LEAF < payload.len() {
             return;
         }
         let digest = compute_digest(payload, record);

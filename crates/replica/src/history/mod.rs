@@ -188,7 +188,7 @@ impl History {
         }
         let record = block.record.encode();
         self.append_derived_items(&block, &record, header_hash)?;
-        self.digests.record_block(block.height(), block.get_weight(), payload, &record);
+        self.digests.record_block(block.height(), block.count_unshared_leaves(), payload, &record);
         block.free_drain_data();
         let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());

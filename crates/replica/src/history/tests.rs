@@ -109,7 +109,7 @@ fn batches_with_and_without_secondary_keys_have_the_pairs_of_their_events() {
 fn cached_drain_block_rebuilds_its_events_and_its_tree() {
     let (history, expected) = (create_history(), create_drain_block(&[1, 1]));
     let header_hash = expected.record.header.compute_hash();
-    history.append(create_drain_block(&[1, 1]), header_hash, &[], None, 0).unwrap();
+    history.append(create_drain_block(&[1, 1]), &[], header_hash, &[], None, 0).unwrap();
     let cached = history.get_cached_block(1).unwrap();
     assert!(!cached.has_tree());
     for index in 0..7 {
