@@ -83,13 +83,18 @@ impl ChangeBuffer {
     }
 
     /// Returns consecutive deltas from `since_height` up to `max_height` or a gap. Together they
-    /// fit in one message.
-    pub fn get_chain(&self, since_height: u64, max_height: u64) -> Vec<&Delta> {
+    /// have at most `max_account_count` accounts, unless there is only one.
+    pub fn get_chain(
+        &self,
+        since_height: u64,
+        max_height: u64,
+        max_account_count: usize,
+    ) -> Vec<&Delta> {
         let (mut height, mut weight) = (since_height, 0);
         let mut chain = Vec::new();
         for delta in self.iter_after(since_height) {
             weight += delta.accounts.get_account_count().max(1);
-            let is_full = weight > MAX_CHUNK_ACCOUNTS && !chain.is_empty();
+            let is_full = weight > max_account_count && !chain.is_empty();
             if is_full || delta.since_height > height || delta.height > max_height {
                 break;
             }
@@ -99,9 +104,9 @@ impl ChangeBuffer {
         chain
     }
 
-    /// Returns [`Self::get_chain`] as one delta that has each account once.
+    /// Returns [`Self::get_chain`] as one delta that has each account once, and fits in one message.
     pub fn coalesce_chain(&self, since_height: u64, max_height: u64) -> io::Result<Option<Delta>> {
-        let chain = self.get_chain(since_height, max_height);
+        let chain = self.get_chain(since_height, max_height, MAX_CHUNK_ACCOUNTS);
         let Some(last) = chain.last() else { return Ok(None) };
         let newest_first = chain.iter().rev().flat_map(|delta| delta.accounts.decode());
         let accounts = Chunk::encode(newest_first.collect::<io::Result<_>>()?);

@@ -3,6 +3,7 @@
 mod coordinator;
 mod feed;
 mod prober;
+mod pull_responder;
 mod push;
 mod scan_receiver;
 mod scan_sender;
@@ -16,10 +17,11 @@ use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId
 use self::coordinator::Coordinator;
 use self::feed::Feed;
 pub use self::prober::Prober;
+use self::pull_responder::PullResponder;
 pub use self::push::PushReceiver;
 use self::push::PushSender;
 use self::scan_sender::ScanSender;
-use crate::change_buffer::{ChangeBuffer, Delta};
+use crate::change_buffer::ChangeBuffer;
 use crate::message::{
     LinkedDelta, Message, MirrorReplicaStatus, Outbox, RegionMessage, RelayScope, ScanChunk,
     ScanRequest, SessionId,
@@ -60,6 +62,7 @@ pub struct Leader {
     scan_senders: BTreeMap<(RegionId, SessionId), ScanSender>,
     source_ids: SessionId,
     push_senders: Vec<PushSender>,
+    pull_responder: PullResponder,
 }
 
 impl Leader {
@@ -69,6 +72,7 @@ impl Leader {
             scan_senders: BTreeMap::new(),
             source_ids: SessionId { term, sequence: 0 },
             push_senders: config.iter_origins().map(PushSender::new).collect(),
+            pull_responder: PullResponder::default(),
         }
     }
 
@@ -114,7 +118,12 @@ impl Leader {
                 }
             }
             RegionMessage::Pull { origin, since_height, max_height } => {
-                respond_to_pull(context, from, origin, since_height, max_height);
+                self.pull_responder.respond_to_pull(
+                    context,
+                    (from, origin),
+                    since_height,
+                    max_height,
+                );
             }
             RegionMessage::PullReply { origin, since_height, deltas } => {
                 context.prober.handle_pull_reply(from, since_height);
@@ -208,21 +217,4 @@ impl Leader {
         !self.scan_senders.is_empty()
             || self.coordinator.feeds.values().any(Feed::has_background_work)
     }
-}
-
-fn respond_to_pull(
-    context: &mut Context,
-    requester: RegionId,
-    origin: RegionId,
-    since_height: u64,
-    max_height: u64,
-) {
-    let Some(buffer) = context.buffers.get(origin.index()) else { return };
-    let deltas: Vec<_> = buffer.get_chain(since_height, max_height).into_iter().cloned().collect();
-    let byte_count: usize = deltas.iter().map(Delta::get_byte_count).sum();
-    // An empty reply answers a probe or starts a scan. Neither may overtake queued data.
-    let is_small = (1..=MAX_CONTROL_CLASS_BYTES).contains(&byte_count);
-    let lane = if is_small { PriorityClass::Control } else { PriorityClass::Background };
-    let message = RegionMessage::PullReply { origin, since_height, deltas };
-    context.outbox.send_to_region(requester, lane, message);
 }

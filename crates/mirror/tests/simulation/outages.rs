@@ -234,3 +234,15 @@ fn new_leader_serves_the_changes_of_a_drain_without_a_scan() {
         assert_eq!(cluster.regions[1].scan_count, scan_count);
     }
 }
+
+/// At one round trip for each of the 30 signing points, this would take 8 s.
+#[test]
+fn long_chain_of_buffered_changes_is_pulled_in_few_round_trips() {
+    let mut cluster = start_loaded_cluster(&[200, 100_000, 200]);
+    let scan_count = cluster.regions[1].scan_count;
+    cluster.regions[1].is_cut_off = true;
+    (0..30).for_each(|_| cluster.signing_point(1, 20_000));
+    cluster.regions[1].is_cut_off = false;
+    cluster.run_until_current(5000, &[0]);
+    assert_eq!(cluster.regions[1].scan_count, scan_count);
+}
