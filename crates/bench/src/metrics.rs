@@ -300,7 +300,10 @@ impl RegionMeter<'_> {
             report.usage_transfer_count +=
                 last.resolved_count.min(first.sent_count).saturating_sub(first.resolved_count);
         }
-        report.refusal_count = phase.usage.count_refusals(self.region);
+        let failed_reads = self.recording.failed_account_reads.iter();
+        let read_count = failed_reads.filter(|time| phase.get_interval().contains(time)).count();
+        report.refusal_count =
+            phase.usage.count_refusals(self.region).map(|count| count + read_count as u64);
         [report.leader, report.follower] = [true, false].map(|is_leader| {
             phase.usage.measure_role(self.region, is_leader, report.usage_transfer_count)
         });

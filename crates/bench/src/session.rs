@@ -42,6 +42,8 @@ pub struct Recording {
     pub send_delays: ChunkedList<TimedSample>,
     pub proof_reads: ChunkedList<ProofRead>,
     pub history_requests: ChunkedList<HistoryRequest>,
+    /// When each account read without `min_checkpoint` failed. None is retried.
+    pub failed_account_reads: ChunkedList<Timestamp>,
     /// Replies that are wrong by themselves.
     pub violations: Violations,
     /// Requests without an answer, by kind of request.
@@ -56,6 +58,7 @@ impl Recording {
         self.send_delays.append(other.send_delays);
         self.proof_reads.append(other.proof_reads);
         self.history_requests.append(other.history_requests);
+        self.failed_account_reads.append(other.failed_account_reads);
         self.violations.merge(other.violations);
         for (kind, errors) in other.errors {
             self.errors.entry(kind).or_default().merge(errors);
@@ -293,7 +296,11 @@ impl Session {
             completed_at: self.context.clock.read_time(),
             balance: None,
         };
-        let Some(body) = self.allow_not_found(kind, body)? else {
+        let body = self.allow_not_found(kind, body);
+        if body.is_err() && min_checkpoint == 0 {
+            self.recording.lock().failed_account_reads.push(read.completed_at);
+        }
+        let Some(body) = body? else {
             return Ok((read, 0));
         };
         let convert = || {

@@ -38,10 +38,12 @@ impl Scrape {
             Some((name.to_owned(), rest.rsplit_once(' ')?.1.parse().ok()?))
         };
         // A feed's 503 asks for a retry while the replica indexes, and its delay has its own limit.
+        // The clients count refused account reads, because only they know which had `min_checkpoint`.
         let refusals = text.lines().filter(|line| {
             line.starts_with("zledger_http_requests_total{")
                 && (line.contains("status=\"429\"") || line.contains("status=\"503\""))
                 && !line.contains("route=\"/v1/events\"")
+                && !line.contains("route=\"/v1/accounts/{id}\"")
         });
         let refusal_count = refusals.filter_map(parse_line).map(|(_, count)| count).sum();
         Self { time, values: text.lines().filter_map(parse_line).collect(), refusal_count }
@@ -224,7 +226,7 @@ mod tests {
                 ("host_cpu_steal_seconds_total", counter),
             ];
             let lines = values.map(|(name, value)| format!("zledger_{name}{{a=\"b\"}} {value}\n"));
-            let requests = [("a", 200), ("a", 429), ("{id}", 503), ("events", 503)].map(|(route, status)| {
+            let requests = [("a", 200), ("a", 429), ("{id}", 503), ("events", 503), ("accounts/{id}", 503)].map(|(route, status)| {
                 format!("zledger_http_requests_total{{route=\"/v1/{route}\",status=\"{status}\"}} {counter}\n")
             });
             let scrape =
