@@ -17,7 +17,7 @@ const BATCH_CAPACITY_BYTES: usize = 64 << 20;
 const MIN_BATCH_COST_BYTES: usize = 4 << 10;
 /// The capacity for reads of one item.
 const READ_CAPACITY_REQUESTS: usize = 8192;
-/// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
+/// The capacity for lookups and audit reads, each of which may occupy a thread.
 const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
 const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
 /// The capacity for feeds and statements, each of which holds a few pages.

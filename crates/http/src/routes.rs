@@ -109,7 +109,7 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .add_post("/v1/transfers/batch", Batch, transfers::send_transfers)
         .add_post("/v1/transfers/lookup", Lookup, transfers::lookup_transfers)
         .add_get("/v1/transfers/{id}", Read, transfers::get_transfer)
-        .add_get("/v1/transfers/{id}/proof", LargeRead, transfers::get_proof)
+        .add_get("/v1/transfers/{id}/proof", Read, transfers::get_proof)
         .add_post("/v1/transfers/{id}/cancel", Single, cancellations::cancel_transfer)
         .add_post("/v1/transfers/{id}/returns", Single, returns::return_transfer)
         .add_get("/v1/transfers/{id}/returns", Read, returns::list_returns)

@@ -27,6 +27,8 @@ pub enum ReadClass {
     Archive,
     /// The processor too, but a drain waits for it. A few should run at once.
     Drain,
+    /// Both: it reads and hashes a few pages of old blocks. No new transfer waits for it.
+    Lookup,
 }
 
 impl ReadClass {
@@ -47,9 +49,9 @@ pub(crate) enum Requester {
     Bank(RegionId, BankId),
 }
 
-/// The capacity of each class's queue, of which one requester gets at most half. The first exceeds
-/// the requests that the API admits.
-const CAPACITIES: [usize; 4] = [1 << 17, 1024, 1024, 1024];
+/// The capacity of each class's queue, of which one requester gets at most half. The first and the
+/// last exceed the requests that the API admits.
+const CAPACITIES: [usize; 5] = [1 << 17, 1024, 1024, 1024, 1 << 17];
 
 /// By class.
 pub(crate) struct ReadQueues([Arc<Mutex<FairQueue<Requester, ReadJob>>>; CAPACITIES.len()]);

@@ -13,6 +13,8 @@ const MAX_DEVICE_THREAD_COUNT: usize = 32;
 const MAX_ARCHIVE_THREAD_COUNT: usize = 8;
 /// One packs over 2 million holds a second. The others cover for one that is preempted.
 const MAX_DRAIN_THREAD_COUNT: usize = 3;
+/// They carry 20,000 uncached lookups a second, and bound the reads that a log's sync waits behind.
+const MAX_LOOKUP_THREAD_COUNT: usize = 8;
 
 /// Runs `job` on a thread of `class`. The pools are separate from that of the HTTP API, which
 /// needs a free thread to replace each worker that blocks.
@@ -25,11 +27,14 @@ pub(crate) fn spawn_read(class: ReadClass, job: impl FnOnce() + Send + 'static) 
         LazyLock::new(|| create_pool("archive", MAX_ARCHIVE_THREAD_COUNT, ThreadClass::Background));
     static DRAIN: LazyLock<Runtime> =
         LazyLock::new(|| create_pool("packer", MAX_DRAIN_THREAD_COUNT, ThreadClass::Bulk));
+    static LOOKUP: LazyLock<Runtime> =
+        LazyLock::new(|| create_pool("lookup", MAX_LOOKUP_THREAD_COUNT, ThreadClass::Background));
     let pool = match class {
         ReadClass::Device => &DEVICE,
         ReadClass::Processor => &PROCESSOR,
         ReadClass::Archive => &ARCHIVE,
         ReadClass::Drain => &DRAIN,
+        ReadClass::Lookup => &LOOKUP,
     };
     pool.spawn_blocking(job);
 }

@@ -30,7 +30,7 @@ use crate::support::{
 const ELECTION_TIMEOUT_MS: u64 = 5000;
 /// One credential's share of the reads in flight.
 const READ_SHARE: usize = 4096;
-/// One credential's share of the lookups and proofs in flight.
+/// One credential's share of the lookups and reports in flight.
 const LARGE_READ_SHARE: usize = 64;
 
 /// A region of three replicas, in which banks 1 and 2 each have the accounts 1 and 2.
@@ -112,8 +112,9 @@ async fn read_floods_get_429_while_writes_and_other_banks_are_admitted() {
     region.pause_followers().await;
 
     let (mut reads, path) = (JoinSet::new(), format!("/v1/transfers/{}", transfer.id));
-    let proof_path = format!("{path}/proof");
-    for (path, share) in [(&path, READ_SHARE), (&proof_path, LARGE_READ_SHARE)] {
+    let (proof_path, report_path) = (format!("{path}/proof"), "/v1/reconciliation".to_owned());
+    // A proof counts as a read, whose share the first flood has used.
+    for (path, share) in [(&path, READ_SHARE), (&proof_path, 0), (&report_path, LARGE_READ_SHARE)] {
         for _ in 0..share + EXCESS {
             let (client, path) = (flooding.clone(), path.clone());
             reads.spawn(async move { client.send_raw_request("sg", Method::GET, &path, "").await });

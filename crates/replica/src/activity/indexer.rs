@@ -52,6 +52,7 @@ impl ActivityIndex {
         while let Some(block) = blocks.next().transpose()? {
             weight += indexer.add_block(&reader, &block)?;
             self.count_written_bytes(self.flows.add_block(history, &block)?);
+            history.prepare_outline(&block);
             if !is_draining {
                 self.count_written_bytes(self.search.add_block(&block)?);
             }

@@ -94,6 +94,11 @@ impl BlockRecords {
         Ok(self.read_range(index..index + 1)?.remove(0))
     }
 
+    /// See [`RecordFile::read_part`]. The part must follow the header, whose stored size varies.
+    pub fn read_part(&self, index: u64, end_distance: u32, size: u32) -> io::Result<Vec<u8>> {
+        self.0.read_part(index, end_distance, size)
+    }
+
     pub fn read_range(&self, indexes: Range<u64>) -> io::Result<Vec<Bytes>> {
         let (mut records, mut first_index) = (self.0.read_range(indexes.clone())?, indexes.start);
         if records.first().is_some_and(|record| is_chained(record)) {

@@ -5,6 +5,7 @@
 
 mod block;
 mod block_files;
+mod bounded_cache;
 mod digests;
 mod event_path;
 mod event_source;
@@ -16,6 +17,7 @@ mod outcomes;
 mod outline;
 mod payments;
 mod reader;
+mod recent_ranges;
 mod record_hashes;
 mod resolutions;
 mod scan;
@@ -38,26 +40,32 @@ use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedStateRoot, Checkpoint, Event, Genesis, Hash, Position, ProtocolVersion, RequestKey,
+    CertifiedStateRoot, Checkpoint, Event, Genesis, Hash, MAX_REGION_COUNT, Position,
+    ProtocolVersion, RequestKey,
 };
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
+use self::bounded_cache::BoundedCache;
 use self::digests::BlockDigests;
 pub(crate) use self::event_source::EventSource;
+use self::event_source::{MAX_CACHED_SOURCE_BYTES, SourceKey};
 pub(crate) use self::files::{
     FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 use self::key_hasher::KeyHasher;
 pub(crate) use self::outcomes::find_partition_point;
-use self::outline::OutlineCache;
+use self::outline::{MAX_OUTLINE_WEIGHT, Outline};
 use self::payments::FoundingBanks;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
+use self::recent_ranges::RecentRanges;
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
 
 const EVENT_INDEX_BITS: u32 = 17;
+/// Covers the probes of a proof's search for an earlier checkpoint.
+const CACHED_CHECKPOINT_COUNT: usize = 64;
 
 fn pack_position(position: Position) -> u64 {
     assert!(position.index < 1 << EVENT_INDEX_BITS, "the batcher bounds the size of a block");
@@ -91,7 +99,16 @@ pub(crate) struct History {
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     digests: BlockDigests,
-    outlines: OutlineCache,
+    /// By height.
+    outlines: BoundedCache<u64, Arc<Outline>>,
+    /// What the last lookups have read from stored blocks.
+    sources: BoundedCache<SourceKey, EventSource>,
+    /// By number.
+    checkpoints: BoundedCache<u64, Arc<Checkpoint>>,
+    /// By destination. At 1% refunds they cover 13 million holds.
+    recent_resolutions: [RecentRanges<{ 1 << 18 }>; MAX_REGION_COUNT],
+    /// By destination, the index of each received outcome batch. They cover up to 16 million holds.
+    recent_outcomes: [RecentRanges<{ 1 << 16 }>; MAX_REGION_COUNT],
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
     /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
@@ -121,7 +138,11 @@ impl History {
             cache: Mutex::default(),
             max_cache_weight,
             digests: BlockDigests::default(),
-            outlines: OutlineCache::default(),
+            outlines: BoundedCache::new(MAX_OUTLINE_WEIGHT),
+            sources: BoundedCache::new(MAX_CACHED_SOURCE_BYTES),
+            checkpoints: BoundedCache::new(CACHED_CHECKPOINT_COUNT),
+            recent_resolutions: Default::default(),
+            recent_outcomes: Default::default(),
             height: view.height.into(),
             view: Mutex::new(Arc::new(view)),
             state_root: Mutex::default(),
@@ -250,9 +271,8 @@ impl History {
         if self.has_outline(height) {
             return Ok(None);
         }
-        let (entry, record) = self.read_stored_block(height)?;
-        let has_outline = self.add_outline(height, &entry.payload, &record)?;
-        (!has_outline).then(|| self.decode_stored_block(&entry, &record)).transpose()
+        let block = self.read_block_unhashed(height)?;
+        Ok((!self.add_outline(&block)).then_some(block))
     }
 
     /// Returns the log entry and the encoded record.
@@ -269,6 +289,16 @@ impl History {
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
         Ok(Checkpoint::decode(&self.files.checkpoints.read_verified_record(number - 1)?)?)
+    }
+
+    /// Like [`Self::read_checkpoint`], through a cache.
+    pub fn read_cached_checkpoint(&self, number: u64) -> io::Result<Arc<Checkpoint>> {
+        if let Some(checkpoint) = self.checkpoints.get(number) {
+            return Ok(checkpoint);
+        }
+        let checkpoint = Arc::new(self.read_checkpoint(number)?);
+        self.checkpoints.insert(number, checkpoint.clone(), 1);
+        Ok(checkpoint)
     }
 
     fn get_cached_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
@@ -317,6 +347,7 @@ impl History {
     fn append_resolutions(&self, block: &ExecutedBlock) -> io::Result<()> {
         block.list_resolutions().into_iter().try_for_each(
             |(destination, end_sequence, resolution)| {
+                self.recent_resolutions[destination.index()].push(end_sequence, resolution.pack());
                 self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
             },
         )

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::encoding::Format;
@@ -31,6 +32,7 @@ impl History {
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
         block.list_received_outcomes().try_for_each(|(peer, channel_batch)| {
             let copy = &self.files.peers[peer.index()].received_outcomes;
+            self.recent_outcomes[peer.index()].push(channel_batch.get_end(), copy.records.len());
             copy.append(&channel_batch.encode(), channel_batch.compute_hash())
         })
     }
@@ -56,7 +58,8 @@ impl History {
         let length = copy.records.len();
         let mut earlier = None;
         if get_tree(checkpoint).size > length {
-            let is_copied = |number| Ok(get_tree(&self.read_checkpoint(number)?).size <= length);
+            let is_copied =
+                |number| Ok(get_tree(&*self.read_cached_checkpoint(number)?).size <= length);
             match find_partition_point(1..checkpoint.number, is_copied)? - 1 {
                 0 => return Ok(None),
                 number => earlier = Some(self.prove_checkpoint(number, checkpoint.number)?),
@@ -76,6 +79,9 @@ impl History {
     /// Returns the index of the first of `size` outcome batches from `peer` that ends after
     /// `sequence`, or else `size`. It verifies every probe only if the unverified ones mislead it.
     fn find_outcome_index(&self, peer: RegionId, sequence: u64, size: u64) -> io::Result<u64> {
+        if let Some(index) = self.recent_outcomes[peer.index()].find_value(sequence) {
+            return Ok(index.min(size));
+        }
         let records = &self.files.peers[peer.index()].received_outcomes.records;
         let seems_before = |index| {
             Ok(OutcomeBatch::decode(&records.read(index)?).is_ok_and(|it| it.get_end() <= sequence))
@@ -90,7 +96,8 @@ impl History {
 
     fn prove_checkpoint(&self, number: u64, size: u64) -> io::Result<EarlierCheckpoint> {
         let path = prove_inclusion(&self.files.checkpoints.tree, number - 1, size)?;
-        Ok(EarlierCheckpoint { checkpoint: self.read_checkpoint(number)?, path })
+        let checkpoint = Arc::unwrap_or_clone(self.read_cached_checkpoint(number)?);
+        Ok(EarlierCheckpoint { checkpoint, path })
     }
 
     /// Returns the outcome batch at `index` of those that were applied from `peer`.

@@ -1,39 +1,41 @@
 //! Reads one event of a large stored block, without reading, decoding or hashing the others.
 //!
-//! The first read of such a block leaves an [`Outline`] in memory: the verified header, the upper
-//! levels of the events' tree, and the bytes that each subtree's events are derived from. A later
-//! read decodes only those bytes, as an [`Excerpt`], and compares the root of its events with that
-//! subtree's. The offsets are therefore only hints, and every served event leads to the header.
+//! The activity indexer or the first read leaves an [`Outline`] of such a block in memory: the
+//! verified header, the upper levels of the events' tree, and the bytes that each subtree's events
+//! are derived from. A later read decodes only those bytes, as an [`Excerpt`], and compares the root
+//! of its events with that subtree's. The offsets are therefore only hints, and every served event
+//! leads to the header.
 //!
 //! Nothing here reports a rewritten block. It returns `None`, and the caller reads the whole block.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zledger_merkle::{MemoryTree, NodeSource, compute_root, prove_inclusion};
 use zledger_state::BlockResults;
 use zledger_storage::TreeFile;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, BlockHeader, Command, Event, Hash, ReplicaSignature, Request, Signer,
+    Block, BlockHeader, Command, Event, Hash, Position, ReplicaSignature, Request, Signer,
     compute_event_leaves,
 };
 
-use super::History;
 use super::block::describe_invalid_root;
 use super::block_files::PREFIX_SIZE;
-use super::event_path;
+use super::event_source::estimate_decoded_bytes;
+use super::{ExecutedBlock, History, event_path};
 
-const SUBTREE_SIZE: u32 = event_path::SUBTREE_SIZE as u32;
+pub(super) const SUBTREE_SIZE: u32 = event_path::SUBTREE_SIZE as u32;
 const OMITTED_LEVEL_COUNT: usize = zledger_storage::OMITTED_LEVEL_COUNT as usize;
 /// A smaller payload has at most about as many transfers as an excerpt.
 const MIN_PAYLOAD_BYTES: usize = 8 << 10;
-/// A subtree takes about 120 bytes, so the outlines take 16 MB and cover up to 16 million events.
-const MAX_CACHE_WEIGHT: usize = 1 << 17;
+/// A block with fewer requests gets its outline only from a lookup.
+const MIN_PREPARED_REQUEST_COUNT: usize = 2 * SUBTREE_SIZE as usize;
+/// A subtree takes about 120 bytes, so the outlines take 16 MB and cover up to 13 million events.
+pub(super) const MAX_OUTLINE_WEIGHT: usize = 1 << 17;
 /// The fixed memory of an outline, in units of one subtree.
 const OUTLINE_WEIGHT: usize = 8;
 const COMMANDS_PER_WEIGHT: usize = 15;
@@ -42,7 +44,7 @@ const COMMANDS_PER_WEIGHT: usize = 15;
 struct Items {
     count: u32,
     payload_bytes: Range<u32>,
-    record_offset: u32,
+    record_bytes: Range<u32>,
 }
 
 /// The fewest items that have all events of one subtree.
@@ -65,6 +67,7 @@ struct CommandLocation {
 pub(super) struct Outline {
     header: BlockHeader,
     payload_size: usize,
+    record_size: u32,
     subtrees: Vec<Subtree>,
     commands: Vec<CommandLocation>,
     /// Its leaves are the roots of the subtrees, and its root is that in `header`.
@@ -76,23 +79,20 @@ pub(super) struct Outline {
     signature: OnceLock<ReplicaSignature>,
 }
 
-/// A decoded sequence. `offsets` has the start of each item, and the end of the last.
-struct Sequence<T> {
-    items: Vec<T>,
-    offsets: Vec<u32>,
+/// Returns the offset of each of `items`, and the end of the last, in an encoding in which `prefix`
+/// and then their count follow the offset `start`.
+fn list_offsets<T: Serialize>(start: u32, prefix: impl Serialize, items: &[T]) -> Option<Vec<u32>> {
+    let mut offset = start.checked_add(compute_size(&(prefix, items.len()))?)?;
+    let mut offsets = vec![offset];
+    for item in items {
+        offset = offset.checked_add(compute_size(item)?)?;
+        offsets.push(offset);
+    }
+    Some(offsets)
 }
 
-/// Takes a sequence from `input`, which is a suffix of `total_size` bytes.
-fn take_sequence<T: DeserializeOwned>(input: &mut &[u8], total_size: usize) -> Option<Sequence<T>> {
-    let count = take_value::<usize>(input).filter(|&count| count <= input.len())?;
-    let (mut items, mut offsets) = (Vec::new(), Vec::new());
-    loop {
-        offsets.push(u32::try_from(total_size - input.len()).ok()?);
-        if items.len() == count {
-            return Some(Sequence { items, offsets });
-        }
-        items.push(take_value(input)?);
-    }
+fn compute_size(value: &impl Serialize) -> Option<u32> {
+    postcard::serialized_size(value).ok()?.try_into().ok()
 }
 
 fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
@@ -122,41 +122,42 @@ impl Items {
         Self {
             count: indexes.len() as u32,
             payload_bytes: payload_offsets[indexes.start]..payload_offsets[indexes.end],
-            record_offset: record_offsets[indexes.start],
+            record_bytes: record_offsets[indexes.start]..record_offsets[indexes.end],
         }
     }
 
-    fn decode_results<T: DeserializeOwned>(&self, record: &[u8]) -> Option<Vec<T>> {
-        decode_items(record.get(self.record_offset as usize..)?, self.count)
+    fn decode_results<T: DeserializeOwned>(
+        &self,
+        (record, record_offset): (&[u8], u32),
+    ) -> Option<Vec<T>> {
+        let offset = self.record_bytes.start.saturating_sub(record_offset);
+        decode_items(record.get(offset as usize..).unwrap_or_default(), self.count)
     }
 }
 
 impl Outline {
-    /// Parses the encodings of a [`Block`] and of its [`BlockRecord`](super::BlockRecord). The caller
-    /// must verify the header.
-    fn parse(payload: &[u8], record: &[u8]) -> Option<Self> {
-        let input = &mut payload.get(PREFIX_SIZE..)?;
-        let (_time_ms, _is_signing_point): (u64, bool) = take_value(input)?;
-        let requests = take_sequence(input, payload.len())?;
-        let commands = take_sequence(input, payload.len())?;
-        let input = &mut record.get(PREFIX_SIZE..)?;
-        let header: BlockHeader = take_value(input)?;
-        let outcomes = take_sequence(input, record.len())?;
-        let command_results = take_sequence(input, record.len())?;
-        let mut roots: Vec<Hash> = take_value(input)?;
-        let block =
-            Block { requests: requests.items, commands: commands.items, ..Block::default() };
-        let results = BlockResults { outcomes: outcomes.items, commands: command_results.items };
+    /// Returns `None` if the block is small, or its record contradicts its header. The caller must
+    /// verify that header.
+    fn new(ExecutedBlock { block, record, .. }: &ExecutedBlock) -> Option<Self> {
+        let (header, results, start) = (record.header, &record.results, PREFIX_SIZE as u32);
         let request_count = block.requests.len();
-        (results.outcomes.len() == request_count).then_some(())?;
-        (results.commands.len() == block.commands.len()).then_some(())?;
+        let requests =
+            list_offsets(start, (block.time_ms, block.is_signing_point), &block.requests)?;
+        let commands = list_offsets(requests[request_count], (), &block.commands)?;
+        let payload_size = commands[block.commands.len()] as usize;
+        (payload_size >= MIN_PAYLOAD_BYTES).then_some(())?;
+        let outcomes = list_offsets(start, header, &results.outcomes)?;
+        let command_results = list_offsets(outcomes[request_count], (), &results.commands)?;
+        let record_size =
+            command_results.last()?.checked_add(compute_size(&record.subtree_roots)?)?;
+        let mut roots = record.subtree_roots.clone();
         // The index of each command's first event, and the number of events.
-        let starts = results.list_command_starts(&block);
+        let starts = results.list_command_starts(block);
         let event_count = starts[block.commands.len()];
         (u64::from(event_count) == header.events.size).then_some(())?;
         (roots.len() == (event_count / SUBTREE_SIZE) as usize).then_some(())?;
         let last_leaves =
-            results.list_leaves(&block, event_count - event_count % SUBTREE_SIZE..event_count);
+            results.list_leaves(block, event_count - event_count % SUBTREE_SIZE..event_count);
         roots.extend((!last_leaves.is_empty()).then(|| compute_root(&last_leaves)));
         let upper_tree = MemoryTree::from_leaves(roots);
         (upper_tree.head().root == header.events.root).then_some(())?;
@@ -168,9 +169,9 @@ impl Outline {
             let command_indexes = first_command..end_command.max(first_command);
             Subtree {
                 first_index: start.min(starts[first_command]),
-                requests: Items::new(first..last, &requests.offsets, &outcomes.offsets),
+                requests: Items::new(first..last, &requests, &outcomes),
                 first_command_index: first_command as u32,
-                commands: Items::new(command_indexes, &commands.offsets, &command_results.offsets),
+                commands: Items::new(command_indexes, &commands, &command_results),
             }
         };
         let subtrees =
@@ -179,12 +180,12 @@ impl Outline {
             offset,
             has_plan: matches!(command, &Command::DeliverPlannedOutcomes(..)),
         };
-        let commands = block.commands.iter().zip(&commands.offsets).map(locate_command).collect();
-        let (payload_size, signature) = (payload.len(), OnceLock::new());
-        let header_siblings = Default::default();
+        let commands = block.commands.iter().zip(&commands).map(locate_command).collect();
+        let (header_siblings, signature) = Default::default();
         Some(Self {
             header,
             payload_size,
+            record_size,
             subtrees,
             commands,
             upper_tree,
@@ -199,43 +200,14 @@ impl Outline {
 }
 
 impl Subtree {
-    fn get_payload_bytes(&self) -> Range<u32> {
+    /// Returns the bytes of its items in the payload, and those of their results in the record.
+    fn get_stored_bytes(&self) -> (Range<u32>, Range<u32>) {
         let first = if self.requests.count > 0 { &self.requests } else { &self.commands };
         let last = if self.commands.count > 0 { &self.commands } else { &self.requests };
-        first.payload_bytes.start..last.payload_bytes.end
-    }
-}
-
-/// The outlines that were built last.
-#[derive(Default)]
-pub(super) struct OutlineCache(Mutex<Outlines>);
-
-#[derive(Default)]
-struct Outlines {
-    by_height: BTreeMap<u64, Arc<Outline>>,
-    /// In the order of insertion.
-    heights: VecDeque<u64>,
-    weight: usize,
-}
-
-impl OutlineCache {
-    fn get_outline(&self, height: u64) -> Option<Arc<Outline>> {
-        self.0.lock().by_height.get(&height).cloned()
-    }
-
-    fn insert_outline(&self, outline: Outline) {
-        let (outlines, height) = (&mut *self.0.lock(), outline.header.height);
-        if outlines.by_height.contains_key(&height) {
-            return;
-        }
-        outlines.weight += outline.get_weight();
-        outlines.by_height.insert(height, Arc::new(outline));
-        outlines.heights.push_back(height);
-        while outlines.weight > MAX_CACHE_WEIGHT
-            && let Some(oldest) = outlines.heights.pop_front()
-        {
-            outlines.weight -= outlines.by_height.remove(&oldest).map_or(0, |it| it.get_weight());
-        }
+        (
+            first.payload_bytes.start..last.payload_bytes.end,
+            first.record_bytes.start..last.record_bytes.end,
+        )
     }
 }
 
@@ -260,44 +232,48 @@ impl History {
     /// Returns the path of the header at `height` in the tree of `size` headers.
     pub(super) fn prove_header(&self, height: u64, size: u64) -> io::Result<Vec<Hash>> {
         let tree = &self.files.blocks.tree;
-        match self.outlines.get_outline(height) {
+        match self.outlines.get(height) {
             Some(outline) => prove_inclusion(&HeaderNodes(tree, &outline), height - 1, size),
             None => prove_inclusion(tree, height - 1, size),
         }
     }
 
     pub(super) fn has_outline(&self, height: u64) -> bool {
-        self.outlines.get_outline(height).is_some()
+        self.outlines.get(height).is_some()
     }
 
-    /// Caches the outline of the block at `height`, whose log entry has `payload` and whose encoded
-    /// record is `record`. Returns `false` if the block is small or contradicts its header.
-    pub(super) fn add_outline(
-        &self,
-        height: u64,
-        payload: &[u8],
-        record: &[u8],
-    ) -> io::Result<bool> {
-        let outline = (payload.len() >= MIN_PAYLOAD_BYTES).then(|| Outline::parse(payload, record));
-        let Some(outline) = outline.flatten().filter(|it| it.header.height == height) else {
-            return Ok(false);
-        };
-        self.verify_header_hashes(height, &[outline.header.compute_hash()])?;
-        self.outlines.insert_outline(outline);
-        Ok(true)
+    /// Caches the outline of `block`, whose header is verified. Returns `false` if the block is small
+    /// or contradicts its header.
+    pub(super) fn add_outline(&self, block: &ExecutedBlock) -> bool {
+        let Some(outline) = Outline::new(block) else { return false };
+        let weight = outline.get_weight();
+        self.outlines.insert(block.height(), Arc::new(outline), weight);
+        true
     }
 
-    /// Returns the verified subtree that has the event `index` of the block at `height`, unless the
-    /// block has no outline or contradicts it.
-    pub(super) fn read_excerpt(&self, height: u64, index: u32) -> io::Result<Option<Excerpt>> {
-        let Some(outline) = self.outlines.get_outline(height) else { return Ok(None) };
-        let subtree_index = index / SUBTREE_SIZE;
+    /// Caches the outline of a verified `block` of many requests, so that the first lookups after an
+    /// outage need not read its whole backlog.
+    pub fn prepare_outline(&self, block: &ExecutedBlock) {
+        if block.block.requests.len() >= MIN_PREPARED_REQUEST_COUNT && self.add_outline(block) {
+            // This keeps the header's siblings. After an error, a proof reads them and reports it.
+            _ = self.prove_header(block.height(), self.files.blocks.tree.len());
+        }
+    }
+
+    /// Returns the verified subtree that has the event at `position`, and its estimated memory,
+    /// unless the block has no outline or contradicts it.
+    pub(super) fn read_excerpt(&self, position: Position) -> io::Result<Option<(Excerpt, usize)>> {
+        let (height, subtree_index) = (position.height, position.index / SUBTREE_SIZE);
+        let Some(outline) = self.outlines.get(height) else { return Ok(None) };
         let Some(subtree) = outline.subtrees.get(subtree_index as usize) else { return Ok(None) };
-        let Range { start, end } = subtree.get_payload_bytes();
+        let (Range { start, end }, results) = subtree.get_stored_bytes();
         let range = start as usize..end as usize;
         let payload = self.log.read_payload_range(height, outline.payload_size, range)?;
-        let record = self.files.blocks.records.read(height - 1)?;
-        Ok(Excerpt::decode(outline, subtree_index, (&payload, start), &record))
+        let (end_distance, size) = (outline.record_size - results.start, results.len() as u32);
+        let record = self.files.blocks.records.read_part(height - 1, end_distance, size)?;
+        let excerpt =
+            Excerpt::decode(outline, subtree_index, (&payload, start), (&record, results.start));
+        Ok(excerpt.map(|excerpt| (excerpt, estimate_decoded_bytes(payload.len()))))
     }
 }
 
@@ -318,7 +294,7 @@ impl Excerpt {
         outline: Arc<Outline>,
         subtree_index: u32,
         payload: (&[u8], u32),
-        record: &[u8],
+        record: (&[u8], u32),
     ) -> Option<Self> {
         let subtree = &outline.subtrees[subtree_index as usize];
         let (requests, outcomes) = (
@@ -349,10 +325,6 @@ impl Excerpt {
 
     pub fn get_header(&self) -> &BlockHeader {
         &self.outline.header
-    }
-
-    pub fn contains_event(&self, index: u32) -> bool {
-        self.indexes.contains(&index)
     }
 
     pub fn get_request(&self, index: u32) -> Option<&Request> {
@@ -388,7 +360,7 @@ impl Excerpt {
 
     /// Returns the offset among the items' events of a verified event.
     fn get_offset(&self, index: u32) -> Option<usize> {
-        self.contains_event(index).then(|| (index - self.first_index) as usize)
+        self.indexes.contains(&index).then(|| (index - self.first_index) as usize)
     }
 
     fn create_index_error(&self, index: u32) -> io::Error {

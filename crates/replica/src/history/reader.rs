@@ -14,13 +14,13 @@ use zledger_types::{
     Outcome, Position, Reason, Receipt, RegionId, RequestKey, Signer, Transfer,
 };
 
-use super::outline::Excerpt;
+use super::event_source::{SourceKey, get_source_key};
 use super::resolutions::{Resolution, ResolutionKind};
 use super::{EventSource, ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
 const RECENT_BLOCK_COUNT: usize = 8;
-/// The same for excerpts. A reader that must not wait decodes no more than these.
+/// The same for excerpts.
 const RECENT_EXCERPT_COUNT: usize = 8;
 /// After this many recent excerpts of one block, a reader that may load blocks loads that one.
 const MAX_EXCERPTS_PER_BLOCK: usize = 4;
@@ -85,11 +85,12 @@ pub(crate) struct HistoryReader<'a> {
     pub(super) view: Arc<RegionView>,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
-    recent_excerpts: Vec<Arc<Excerpt>>,
+    recent_excerpts: Vec<(SourceKey, EventSource)>,
     resolution_hints: [u64; MAX_REGION_COUNT],
-    /// If present, the only blocks that may be read besides the cached ones.
+    /// If present, the only large stored blocks that may be read as a whole.
     loaded_blocks: Option<&'a [LoadedBlock]>,
     missing_position: Option<Position>,
+    needs_stored_block: bool,
     is_cancelled: fn() -> bool,
 }
 
@@ -106,11 +107,12 @@ impl<'a> HistoryReader<'a> {
             resolution_hints: Default::default(),
             loaded_blocks: None,
             missing_position: None,
+            needs_stored_block: false,
             is_cancelled: || false,
         }
     }
 
-    /// Returns a reader that fails instead of loading a block from disk, which takes milliseconds.
+    /// Returns a reader that fails instead of loading a large block, which takes milliseconds.
     pub fn without_loading(history: &'a History, loaded_blocks: &'a [LoadedBlock]) -> Self {
         Self { loaded_blocks: Some(loaded_blocks), ..Self::new(history) }
     }
@@ -121,9 +123,18 @@ impl<'a> HistoryReader<'a> {
         Self { is_cancelled, ..Self::new(history) }
     }
 
+    pub fn get_history(&self) -> &'a History {
+        self.history
+    }
+
     /// The event at which a reader [`Self::without_loading`] failed.
     pub fn missing_position(&self) -> Option<Position> {
         self.missing_position
+    }
+
+    /// Returns whether the reader has read, or could not wait for, a part of a stored block.
+    pub fn needs_stored_block(&self) -> bool {
+        self.needs_stored_block
     }
 
     /// Lookups find every event up to this height, and none above it.
@@ -144,8 +155,8 @@ impl<'a> HistoryReader<'a> {
 
     /// Returns what has the event at `position`. Of a large old block it reads only an excerpt.
     pub fn read_event(&mut self, position: Position) -> io::Result<EventSource> {
-        match self.read_excerpt(position)? {
-            Some(excerpt) => Ok(EventSource::Excerpt(excerpt)),
+        match self.read_stored_source(position)? {
+            Some(source) => Ok(source),
             None => self.read_block(position).map(EventSource::Block),
         }
     }
@@ -159,10 +170,8 @@ impl<'a> HistoryReader<'a> {
     ) -> io::Result<Vec<Receipt>> {
         let mut receipts = Vec::new();
         for range in ranges.iter().take_while(|range| range.len() == 1) {
-            let Some(excerpt) = self.read_excerpt(Position { index: range.start, ..position })?
-            else {
-                break;
-            };
+            let source = self.read_stored_source(Position { index: range.start, ..position })?;
+            let Some(EventSource::Excerpt(excerpt)) = source else { break };
             let (event, proof) = excerpt.prove_event(range.start)?;
             let (header, signature) = (*excerpt.get_header(), excerpt.sign_header(signer));
             let (first_index, events) = (range.start, vec![event]);
@@ -175,14 +184,11 @@ impl<'a> HistoryReader<'a> {
         Ok(receipts)
     }
 
-    /// Returns `None` if the event at `position` must be read from its whole block.
-    fn read_excerpt(&mut self, position: Position) -> io::Result<Option<Arc<Excerpt>>> {
-        let (history, Position { height, index }) = (self.history, position);
-        let mut of_block =
-            self.recent_excerpts.iter().filter(|it| it.get_header().height == height);
-        let excerpt_count = of_block.clone().count();
-        if let Some(excerpt) = of_block.find(|excerpt| excerpt.contains_event(index)) {
-            return Ok(Some(excerpt.clone()));
+    /// Returns `None` if the event at `position` is to be read by [`Self::read_block`].
+    fn read_stored_source(&mut self, position: Position) -> io::Result<Option<EventSource>> {
+        let (history, height, key) = (self.history, position.height, get_source_key(position));
+        if let Some((_, source)) = self.recent_excerpts.iter().find(|recent| recent.0 == key) {
+            return Ok(Some(source.clone()));
         }
         if self.recent_blocks.iter().any(|block| block.height() == height) {
             return Ok(None);
@@ -191,24 +197,31 @@ impl<'a> HistoryReader<'a> {
             push_recent(&mut self.recent_blocks, block, RECENT_BLOCK_COUNT);
             return Ok(None);
         }
-        if self.loaded_blocks.is_none() {
-            if excerpt_count >= MAX_EXCERPTS_PER_BLOCK || (self.is_cancelled)() {
-                return Ok(None);
-            }
-            if let Some(block) = history.read_block_or_outline(height)? {
-                block.get_tree()?;
-                push_recent(&mut self.recent_blocks, block, RECENT_BLOCK_COUNT);
-                return Ok(None);
-            }
-        }
-        if self.recent_excerpts.len() == RECENT_EXCERPT_COUNT {
+        let mut source = history.sources.get(key);
+        if source.is_none() && self.should_read_source(height) {
+            self.needs_stored_block = true;
+            // Even with cached pages, the hashing would delay the thread's other requests.
             check_may_wait()?;
+            source = history.read_source(position)?;
         }
-        let Some(excerpt) = history.read_excerpt(height, index)?.map(Arc::new) else {
-            return Ok(None);
-        };
-        push_recent(&mut self.recent_excerpts, excerpt.clone(), RECENT_EXCERPT_COUNT);
-        Ok(Some(excerpt))
+        match source.clone() {
+            Some(EventSource::Block(block)) => {
+                push_recent(&mut self.recent_blocks, block, RECENT_BLOCK_COUNT);
+            }
+            Some(excerpt) => {
+                push_recent(&mut self.recent_excerpts, (key, excerpt), RECENT_EXCERPT_COUNT);
+            }
+            None => {}
+        }
+        Ok(source)
+    }
+
+    fn should_read_source(&self, height: u64) -> bool {
+        if self.loaded_blocks.is_some() {
+            return self.history.has_small_sources(height);
+        }
+        let of_block = self.recent_excerpts.iter().filter(|((other, _), _)| *other == height);
+        of_block.count() < MAX_EXCERPTS_PER_BLOCK && !(self.is_cancelled)()
     }
 
     /// Returns the whole block for reading the event at `position`.
@@ -488,7 +501,7 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// Returns the event that resolved the hold `sequence`, if its outcome has arrived. The result
-    /// comes from the verified event at the stored position.
+    /// comes from execution, or from the verified event at the stored position.
     fn find_resolution(
         &mut self,
         transfer: &Transfer,
@@ -496,6 +509,7 @@ impl<'a> HistoryReader<'a> {
     ) -> io::Result<Option<Resolution>> {
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
+        let recent = &self.history.recent_resolutions[peer];
         if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
             return Ok(None);
         }
@@ -512,6 +526,9 @@ impl<'a> HistoryReader<'a> {
                     block
                         .locate_resolution(destination, sequence)
                         .ok_or_else(create_mismatch_error)?
+                }
+                None if let Some(packed) = recent.find_value(sequence) => {
+                    return Ok(Some(Resolution::unpack(packed)));
                 }
                 None => resolutions.find(sequence, &mut self.resolution_hints[peer])?.position,
             };

@@ -37,6 +37,29 @@ pub(crate) struct Resolution {
     pub kind: ResolutionKind,
 }
 
+impl ResolutionKind {
+    fn from_number(number: u8) -> Self {
+        match number {
+            0 => Self::Release,
+            1 => Self::Refund,
+            _ => Self::Skip,
+        }
+    }
+}
+
+impl Resolution {
+    const KIND_BITS: u32 = 2;
+
+    pub(super) fn pack(self) -> u64 {
+        pack_position(self.position) << Self::KIND_BITS | self.kind as u64
+    }
+
+    pub(super) fn unpack(packed: u64) -> Self {
+        let kind = ResolutionKind::from_number((packed % (1 << Self::KIND_BITS)) as u8);
+        Self { position: unpack_position(packed >> Self::KIND_BITS), kind }
+    }
+}
+
 impl ExecutedBlock {
     /// Returns the destination, the end sequence and the resolution of each release, refund and skip
     /// that is no late ending.
@@ -142,11 +165,7 @@ impl Resolutions {
             unreachable!("17 bytes are two words and a byte")
         };
         let position = unpack_position(u64::from_le_bytes(position));
-        let kind = match kind {
-            0 => ResolutionKind::Release,
-            1 => ResolutionKind::Refund,
-            _ => ResolutionKind::Skip,
-        };
+        let kind = ResolutionKind::from_number(kind);
         Ok((u64::from_le_bytes(end_sequence), Resolution { position, kind }))
     }
 }

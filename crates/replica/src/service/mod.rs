@@ -27,8 +27,8 @@ use std::sync::Arc;
 use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_storage::run_without_waiting;
-use zledger_types::BankId;
 use zledger_types::service::ServiceError;
+use zledger_types::{BankId, Position};
 
 use self::write_monitor::WriteMonitor;
 use crate::archive::{NEEDS_ARCHIVE, is_archive_error, run_without_archive};
@@ -95,8 +95,8 @@ impl<P: Ports> Service<P> {
     }
 
     /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
-    /// stays on the caller's thread while all that it reads is cached. It restarts on another
-    /// thread for a page that is not, and after each old block that a third one loads.
+    /// stays on the caller's thread while all that it reads is in memory. It restarts on another
+    /// thread for a page or an old event that is not, and after each large block that a third loads.
     /// `loaded_blocks` keeps those blocks for the request's next step.
     async fn read_blocks<T: Send + 'static>(
         &self,
@@ -112,19 +112,19 @@ impl<P: Ports> Service<P> {
         if item_count > MAX_INLINE_ITEM_COUNT {
             return self.read_history(item_count, work);
         }
-        let try_work = move |history: &History, loaded_blocks: &[LoadedBlock]| {
-            let mut reader = HistoryReader::without_loading(history, loaded_blocks);
-            match (work(&mut reader), reader.missing_position()) {
-                (Err(_), Some(position)) => Ok(ControlFlow::Continue(position)),
-                (result, _) => result.map(ControlFlow::Break),
-            }
-        };
         loop {
-            let result = run_without_waiting(|| try_work(&self.context.history, loaded_blocks));
+            let (result, needs_stored_block) = run_without_waiting(|| {
+                let mut reader =
+                    HistoryReader::without_loading(&self.context.history, loaded_blocks);
+                (try_work(&work, &mut reader), reader.needs_stored_block())
+            });
             let progress = if would_block(&result) {
-                let (try_work, loaded) = (try_work.clone(), loaded_blocks.clone());
-                let queue = (ReadClass::Device, self.get_requester(bank));
-                self.run_read(queue, move |context| try_work(&context.history, &loaded)).await?
+                let class = if needs_stored_block { ReadClass::Lookup } else { ReadClass::Device };
+                let (work, loaded) = (work.clone(), loaded_blocks.clone());
+                let job = move |context: &Context| {
+                    try_work(&work, &mut HistoryReader::without_loading(&context.history, &loaded))
+                };
+                self.run_read((class, self.get_requester(bank)), job).await?
             } else {
                 result.map_err(|error| self.create_storage_error(error))?
             };
@@ -225,6 +225,17 @@ impl<P: Ports> Service<P> {
         self.context.health.record_read_error(&error);
         tracing::error!(%error, "cannot read the history");
         ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())
+    }
+}
+
+/// Returns the result of `work`, or else the event whose block must be loaded first.
+fn try_work<T>(
+    work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<ControlFlow<T, Position>> {
+    match (work(reader), reader.missing_position()) {
+        (Err(_), Some(position)) => Ok(ControlFlow::Continue(position)),
+        (result, _) => result.map(ControlFlow::Break),
     }
 }
 

@@ -3,6 +3,7 @@
 mod supply;
 
 use std::io;
+use std::sync::Arc;
 
 use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
@@ -15,7 +16,7 @@ use zledger_types::{
 use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
-use crate::history::{History, HistoryReader, Side};
+use crate::history::{HistoryReader, Side};
 
 /// Allows for a relayed route and a retransmission.
 const REGION_TIMEOUT_US: u64 = 2_500_000;
@@ -112,10 +113,11 @@ impl<P: Ports> Service<P> {
         number: Option<u64>,
     ) -> Result<(u64, Vec<Candidate>), ServiceError> {
         let region = self.context.region();
-        let prove = |number| {
-            self.run_history_job(key.bank, move |history| {
-                prove_candidates(history, region, key, source, number)
-            })
+        let prove = |number| async move {
+            let work = move |reader: &mut HistoryReader<'_>| {
+                prove_candidates(reader, region, key, source, number)
+            };
+            self.read_blocks(key.bank, 1, &mut Vec::new(), work).await
         };
         // Until a restarted replica has verified its id index, a lookup finds nothing.
         if HistoryReader::new(&self.context.history).height() == 0 {
@@ -184,19 +186,18 @@ struct Candidate {
 
 /// Returns each transfer that `region` knows under `key`, and that is from `source` if present.
 fn prove_candidates(
-    history: &History,
+    reader: &mut HistoryReader<'_>,
     region: RegionId,
     key: RequestKey,
     source: Option<RegionId>,
     number: u64,
 ) -> io::Result<Vec<Candidate>> {
-    let mut reader = HistoryReader::new(history);
     let mut candidates = Vec::new();
     for (_, position, _, event) in reader.find_transfer_events(&[key])? {
         let transfer = event.get_transfer().expect("only transfers are found");
         let found = get_region(Side::Source, transfer);
         if source.is_none_or(|source| source == found) {
-            let proof = prove_locally(history, &mut reader, region, (position, event), number)?;
+            let proof = prove_locally(reader, region, (position, event), number)?;
             candidates.push(Candidate { source: found, proof });
         }
     }
@@ -206,14 +207,14 @@ fn prove_candidates(
 /// Proves the transfer whose first event in `region` is `first`. Returns `None` if checkpoint
 /// `number` covers no step.
 fn prove_locally(
-    history: &History,
     reader: &mut HistoryReader<'_>,
     region: RegionId,
     first: (Position, Event<'_>),
     number: u64,
 ) -> io::Result<Option<LocalProof>> {
     let transfer = first.1.get_transfer().expect("only transfers are found").clone();
-    let checkpoint = history.read_checkpoint(number)?;
+    let history = reader.get_history();
+    let checkpoint = Arc::unwrap_or_clone(history.read_cached_checkpoint(number)?);
     let height = checkpoint.cut.get_height(region);
     if !reader.covers_height(height) {
         if history.get_view().administration.readmissions.is_lost_height(height) {

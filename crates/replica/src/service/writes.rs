@@ -89,7 +89,8 @@ impl<P: Ports> Service<P> {
             Ok(acknowledgement)
         }
         .await;
-        if result.is_ok()
+        // A resend's latency is that of reading the history, and must not slow a drain.
+        if result.as_ref().is_ok_and(|acknowledgement| !acknowledgement.has_resends)
             && is_small(&requests)
             && self.context.consensus_actor.get().consensus.is_leader
         {

@@ -102,20 +102,25 @@ fn small_lookup_verifies_each_event_of_an_old_block() {
     }
 }
 
+/// Returns the bytes that the replica has read, apart from the pages of its id index.
+fn count_block_bytes(region: &Region) -> u64 {
+    const INDEX_PAGE_BYTES: u64 = 4096;
+    let index_bytes = region.get_status(0).storage.index_read_count * INDEX_PAGE_BYTES;
+    region.machines[0].disk.get_read_bytes() - index_bytes
+}
+
 #[test]
 fn cancelled_resend_stops_reading_blocks() {
     let mut region = create_region(BLOCK_COUNT);
     let numbers = Vec::from_iter((0..BLOCK_COUNT * BLOCK_SIZE).step_by(100));
-    let initial_bytes = region.machines[0].disk.get_read_bytes();
+    let initial_bytes = count_block_bytes(&region);
     IS_REQUEST_CANCELLED.set(true);
     let (service, requests) = (region.get_service(0), build_transfers(numbers.iter().copied()));
     let write = service.submit(CredentialId::default(), requests, ReceiptMode::Shared);
     assert!(region.run_to_completion(write).is_err());
-    let cancelled_bytes = region.machines[0].disk.get_read_bytes() - initial_bytes;
+    assert_eq!(count_block_bytes(&region), initial_bytes);
 
     IS_REQUEST_CANCELLED.set(false);
     resend_transfers(&mut region, &numbers, ReceiptMode::Shared);
-    let completed_bytes =
-        region.machines[0].disk.get_read_bytes() - initial_bytes - cancelled_bytes;
-    assert!(2 * cancelled_bytes < completed_bytes, "{cancelled_bytes} and {completed_bytes} bytes");
+    assert!(count_block_bytes(&region) > initial_bytes);
 }

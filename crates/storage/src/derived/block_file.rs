@@ -105,6 +105,13 @@ impl BlockFile {
         self.file.verify_block(file_offset, block, position)
     }
 
+    /// Returns the bytes of `range`, which lies within one block, without verifying them.
+    pub fn read_unverified(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let buffered = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
+        let (offset, size) = (HEADER_SIZE.saturating_add(range.start), range.end - range.start);
+        buffered.map_or_else(|| self.file.read_bytes(offset, size as usize), Ok)
+    }
+
     /// The header is read last, because a copy over the file writes it first.
     fn read_written_bytes(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let size = (range.end - range.start) as usize;

@@ -20,8 +20,8 @@ use crate::error::create_corruption_error;
 /// The number of levels that a tree with a [`LeafSource`] can omit.
 pub const OMITTED_LEVEL_COUNT: u8 = 4;
 pub(super) const GROUP_SIZE: u64 = 1 << OMITTED_LEVEL_COUNT;
-/// A proof uses the group of its leaf, and that of the end of the tree.
-const CACHED_GROUP_COUNT: usize = 4;
+/// Each concurrent proof uses the group of its leaf, and that of the end of the tree.
+const CACHED_GROUP_COUNT: usize = 32;
 
 /// Computes the leaves of a [`TreeFile`](super::TreeFile).
 pub trait LeafSource: Send + Sync + Debug {

@@ -11,7 +11,7 @@ use zledger_merkle::{Hash, hash_leaf};
 use super::ArrayFile;
 use super::block_file::BlockFile;
 use crate::Disk;
-use crate::format::Magic;
+use crate::format::{CHECKSUM_SIZE, Magic};
 
 const MAGIC: Magic = *b"ZLRECORD";
 
@@ -59,6 +59,14 @@ impl RecordFile {
         let offsets = start_of_file.into_iter().chain(ends.into_iter().map(u64::from_le_bytes));
         let result = self.records.read_blocks(&offsets.collect::<Vec<_>>());
         self.check_retained(indexes.start).and(result)
+    }
+
+    /// Returns `size` bytes of the record at `index`, from `end_distance` before its end. No checksum
+    /// covers them, so the caller must verify them.
+    pub fn read_part(&self, index: u64, end_distance: u32, size: u32) -> io::Result<Vec<u8>> {
+        let end = u64::from_le_bytes(self.end_offsets.read(index)?);
+        let start = end.saturating_sub(CHECKSUM_SIZE as u64 + u64::from(end_distance));
+        self.records.read_unverified(start..start + u64::from(size.min(end_distance)))
     }
 
     /// Returns the hash of the last records of `indexes`, which tells this file from another.

@@ -13,11 +13,11 @@ use crate::Disk;
 use crate::error::create_input_error;
 use crate::format::{decode_value, encode_value};
 
-/// Proofs about the newest leaves read the same last few nodes of each level again and again.
-const CACHED_NODES_PER_LEVEL: usize = 4;
+/// Proofs share the nodes of the high levels, and those near the newest leaves. A level takes 12 kB.
+const CACHED_NODES_PER_LEVEL: usize = 256;
 
 /// The nodes of one level that were read last, each with its index, by that index's remainder.
-type LevelCache = [Option<(u64, Hash)>; CACHED_NODES_PER_LEVEL];
+type LevelCache = Vec<Option<(u64, Hash)>>;
 
 /// A Merkle tree that stores all its complete subtrees' roots in post-order, at 72 bytes per leaf.
 ///
@@ -61,7 +61,7 @@ impl TreeFile {
     ) -> io::Result<Self> {
         let nodes =
             ArrayFile::open(disk, name, count_stored_nodes(length, get_start(&low_nodes)), owner)?;
-        let cache = Arc::new(Mutex::new([LevelCache::default(); _]));
+        let cache = Arc::new(Mutex::new([const { LevelCache::new() }; _]));
         let tree = Self { nodes, low_nodes, frontier: Arc::default(), cache };
         *tree.frontier.lock() = tree.read_frontier(length)?;
         Ok(tree)
@@ -175,12 +175,14 @@ impl NodeSource for TreeFile {
             )));
         }
         let (row, column) = (usize::from(level), index as usize % CACHED_NODES_PER_LEVEL);
-        let cached = self.cache.lock()[row][column];
+        let cached = self.cache.lock()[row].get(column).copied().flatten();
         if let Some((_, node)) = cached.filter(|&(cached_index, _)| cached_index == index) {
             return Ok(node);
         }
         let node = self.read_node(level, index)?;
-        self.cache.lock()[row][column] = Some((index, node));
+        let cache = &mut self.cache.lock()[row];
+        cache.resize(cache.len().max(column + 1), None);
+        cache[column] = Some((index, node));
         Ok(node)
     }
 }

@@ -293,6 +293,12 @@ impl Location {
 }
 
 impl LogReader {
+    /// Returns whether the entry `index` is known to be local, and to take one read of a few pages.
+    pub fn is_small_entry(&self, index: u64) -> bool {
+        let get_size = |Location { span, .. }| span.bytes.end - span.bytes.start;
+        self.locate_entry(index).is_ok_and(|location| get_size(location) <= MAX_SPAN_SIZE)
+    }
+
     /// Returns `range` of the payload of the entry `index`, and reads only those sectors of a large
     /// one. If the payload does not have `payload_size`, the result has other or fewer bytes.
     pub fn read_payload_range(

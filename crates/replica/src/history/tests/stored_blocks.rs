@@ -4,9 +4,10 @@ use std::io;
 
 use zledger_consensus::{Entry, HardState};
 use zledger_state::{BlockResults, CommandResult};
-use zledger_storage::LogWriter;
+use zledger_storage::{LogWriter, run_without_waiting};
 
 use super::*;
+use crate::activity::ActivityMaintainer;
 use crate::history::{EventSource, HistoryReader};
 
 const PEER: RegionId = RegionId(1);
@@ -171,10 +172,48 @@ fn lookup_detects_a_rewrite_before_and_after_the_outline_is_built() {
     for (has_outline, index) in [(false, 300), (true, 300), (false, 999), (true, 999)] {
         let mut stored = StoredBlock::new(create_block(1000, 0));
         if has_outline {
-            stored.read_event(index).unwrap();
+            stored.read_event(0).unwrap();
         }
         stored.rewrite_request(index as usize);
         assert_rewritten(stored.read_event(index));
+    }
+}
+
+#[test]
+fn repeated_lookup_reads_nothing_and_has_the_event_from_before_a_rewrite() {
+    for request_count in [10, 1000] {
+        let mut stored = StoredBlock::new(create_block(request_count, 0));
+        stored.read_event(5).unwrap();
+        let expected = stored.block.requests[5].clone();
+        stored.rewrite_request(5);
+        let initial_bytes = stored.disk.get_read_bytes();
+        assert_eq!(stored.read_event(5).unwrap().get_request(5), Some(&expected));
+        assert_eq!(stored.disk.get_read_bytes(), initial_bytes);
+    }
+}
+
+#[test]
+fn first_lookup_after_indexing_reads_one_subtree_and_its_results() {
+    let stored = StoredBlock::new(create_block(4096, 0));
+    stored.history.files.sync().unwrap();
+    ActivityMaintainer::default().run_step(&stored.history, false).unwrap();
+    let initial_bytes = stored.disk.get_read_bytes();
+    assert!(matches!(stored.read_event(2000).unwrap(), EventSource::Excerpt(_)));
+    let read_bytes = stored.disk.get_read_bytes() - initial_bytes;
+    assert!(read_bytes < stored.block.encode().len() as u64 / 20, "{read_bytes} bytes");
+}
+
+#[test]
+fn reader_without_loading_reads_a_small_block_only_on_a_thread_that_may_wait() {
+    let position = Position { height: 1, index: 5 };
+    for (request_count, is_small) in [(10, true), (4096, false)] {
+        let stored = StoredBlock::new(create_block(request_count, 0));
+        let mut reader = HistoryReader::without_loading(&stored.history, &[]);
+        let error = run_without_waiting(|| reader.read_event(position)).err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        assert_eq!(reader.needs_stored_block(), is_small);
+        assert_eq!(reader.read_event(position).is_ok(), is_small);
+        assert_eq!(reader.missing_position(), (!is_small).then_some(position));
     }
 }
 
