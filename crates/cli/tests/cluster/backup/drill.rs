@@ -193,7 +193,7 @@ async fn region_that_is_lost_under_load_settles_each_transfer_once() {
 }
 
 #[tokio::test]
-#[ignore = "a measurement on 21 replicas, which docs/performance.md reports"]
+#[ignore = "loads 21 replicas, so .ci/run runs it apart from the other cluster tests"]
 async fn reference_cluster_recovers_from_a_lost_region() {
     run_drill(7, 60, false).await;
 }
