@@ -141,3 +141,14 @@ is removed, and a script covers the case.
 
 In seed 11101384 at 1410009b, the leader found a bit from the safety phase while all syncs were slow, and restarted. The stable-leader
 check is now repeated in that case.
+
+## Tests that depended on a few seeds
+
+Any change of a schedule redraws every seed's run, so a test that needs one of `k` lucky seeds fails with a probability near `e^-k`.
+
+| Test | Seeds that sufficed | Now |
+|---|---|---|
+| The vote of a restored region | 2 of 300 | A script, which caught it on 20 of 20 seeds |
+| An acknowledgement before the sync | 1 of 48; 25 others ended first in a report of damage | A script with one replica: 20 of 20. With seven, 0 of 20: a majority kept the write, or a replica reported the loss |
+| A vote with a restored disk; five other bugs | 7; 19 to 46 of 48 | Unchanged |
+| Every counter is reached | 1 to 4 of the first 300, for eleven counters | Up to five further rounds of seeds, only while one is missing |

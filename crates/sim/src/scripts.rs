@@ -1,6 +1,7 @@
 //! Scripted situations, which do not depend on the faults that a seed draws.
 
 mod creation_time;
+mod deferred_sync;
 mod partial_activation;
 mod restored_vote;
 mod slow_disks;
@@ -14,7 +15,7 @@ use crate::machine::Address;
 use crate::scenario::{HOUR_US, SECOND_US};
 use crate::upgrade::UpgradePlan;
 use crate::world::World;
-use crate::{Options, logs};
+use crate::{Options, Property, logs};
 
 /// Runs `script` on a cluster that has clients until the end of the safety phase, and no faults.
 fn try_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) -> Verdict {
@@ -29,6 +30,16 @@ fn try_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Ve
 
 fn run_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Verdict) {
     assert_eq!(try_script(seed, options, script), Ok(()), "seed {seed}");
+}
+
+/// Requires `script` to violate `expected` with the bug of `options`, and to pass without it.
+fn assert_bug_is_caught(options: Options, expected: Property, script: fn(&mut World) -> Verdict) {
+    for seed in [0, 2] {
+        let verdict = try_script(seed, options.clone(), script);
+        let property = verdict.as_ref().err().map(|violation| violation.property);
+        assert_eq!(property, Some(expected), "seed {seed}: {verdict:?}");
+        run_script(seed, Options { injected_bug: None, ..options.clone() }, script);
+    }
 }
 
 /// Records local transfers until every voter of `region` has removed its present blocks.

@@ -83,11 +83,6 @@ fn assert_caught(bug: InjectedBug, expected: Property) {
 }
 
 #[test]
-fn acknowledgement_before_sync_is_caught() {
-    assert_caught(InjectedBug::AcknowledgeBeforeSync, Property::Durability);
-}
-
-#[test]
 fn double_credit_is_caught() {
     assert_caught(InjectedBug::DoubleCredit, Property::ExactlyOnce);
 }

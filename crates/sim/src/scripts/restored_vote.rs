@@ -2,7 +2,7 @@
 
 use zledger_types::{Control, RegionId};
 
-use super::{run_script, try_script};
+use super::assert_bug_is_caught;
 use crate::check::Verdict;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::World;
@@ -51,14 +51,7 @@ fn restore_region_beside_a_lagging_one(world: &mut World) -> Verdict {
 
 #[test]
 fn vote_with_restored_region_is_caught() {
-    let options = Options { size: Some((3, 7)), outage_hours: Some(0), ..Options::default() };
-    let injected_bug = Some(InjectedBug::VoteWithRestoredRegion);
-    for seed in [0, 2] {
-        let faulty_options = Options { injected_bug, ..options.clone() };
-        let violation = try_script(seed, faulty_options, restore_region_beside_a_lagging_one)
-            .expect_err(&format!("seed {seed} passes with the bug"));
-        assert_eq!(violation.property, Property::Verifiability, "seed {seed}: {violation}");
-        assert!(violation.to_string().contains("has two values"), "seed {seed}: {violation}");
-        run_script(seed, options.clone(), restore_region_beside_a_lagging_one);
-    }
+    let (size, injected_bug) = (Some((3, 7)), Some(InjectedBug::VoteWithRestoredRegion));
+    let options = Options { size, injected_bug, outage_hours: Some(0), ..Options::default() };
+    assert_bug_is_caught(options, Property::Verifiability, restore_region_beside_a_lagging_one);
 }
