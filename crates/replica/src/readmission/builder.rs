@@ -18,7 +18,6 @@ use crate::create_restore_entry;
 pub(super) struct BlockBuilder<'a, O> {
     pub ledger: &'a mut Ledger,
     pub outbox: &'a mut O,
-    term: u64,
     /// The packed time of the next blocks, or 0.
     time_ms: u64,
     /// The time epoch that the last repeated reset has started.
@@ -27,13 +26,17 @@ pub(super) struct BlockBuilder<'a, O> {
 }
 
 impl<'a, O: Outbox> BlockBuilder<'a, O> {
-    pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O, last: &Entry, serial: u32) -> Self {
-        let term = create_restore_entry(last, serial, Vec::new(), &[]).term;
-        Self { ledger, outbox, term, time_ms: 0, reset_epoch: None, entries: Vec::new() }
+    pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O) -> Self {
+        Self { ledger, outbox, time_ms: 0, reset_epoch: None, entries: Vec::new() }
     }
 
-    pub fn into_entries(self) -> Vec<Entry> {
-        self.entries
+    /// Returns the entries that follow `last`, the end of the backup. Different blocks get
+    /// different terms, so that no replica takes one rebuild for another.
+    pub fn into_entries(self, last: &Entry) -> Vec<Entry> {
+        let root = self.ledger.get_block_tree().root;
+        let fingerprint = u32::from_le_bytes(*root.0.first_chunk().expect("a hash has 32 bytes"));
+        let term = create_restore_entry(last, fingerprint, Vec::new(), &[]).term;
+        self.entries.into_iter().map(|entry| Entry { term, ..entry }).collect()
     }
 
     pub fn set_time(&mut self, unix_ms: u64) {
@@ -110,7 +113,6 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
     }
 
     fn push_entry(&mut self, payload: Bytes) {
-        let (index, term) = (self.ledger.height(), self.term);
-        self.entries.push(Entry { index, term, payload, ..Entry::default() });
+        self.entries.push(Entry { index: self.ledger.height(), payload, ..Entry::default() });
     }
 }
