@@ -63,6 +63,17 @@ it, and would add round trips to every drain on a correctly configured link, as 
 at 0.5%, so its bytes stay unacknowledged for two round trips. 120 MB took 2.24-2.27 s with 48 MB
 outstanding, and 1.58-1.83 s with all of it queued at once.
 
+### A stall is no measurement
+
+In a drain on an overloaded host, one direction delivered about 6 MB/s for 12 s while 40 MB waited to be sent. Later runs logged the
+estimator: a thread of a replica or of the relay stalled, one round took 370 to 490 ms, and the experiment found the signal gone. So the
+link's rate became that round's delivery rate, 32 to 69 MB/s, which was only the sender's pace. It then grows by 1.5% a round for 12 rounds,
+and each further stall lowers it again. The run with 6 MB/s had no such log, so its cause is inferred.
+
+A round without added loss that used at most 60% of the window now counts as inconclusive, and the rate grows by 25% a round at once. In the fluid model, it
+returns from 35 to 125 MB/s within 9 rounds; before, it was at 37 MB/s by then. A narrow link with a long queue pays one more experiment, whose window is full.
+Ignoring such rounds was rejected: that queue could then grow to 60% of the configured window.
+
 ### Rejected: exact pacing
 
 quinn paces at 1.25 x window / round trip, so a burst could queue a fifth of a round trip. The first

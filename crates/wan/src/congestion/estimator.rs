@@ -32,7 +32,8 @@ const MIN_RATE: f64 = 50_000.0;
 const LIGHT_LOAD_SHARE: f64 = 0.125;
 /// The rate grows only in rounds that used this share of the window.
 const FULL_LOAD_SHARE: f64 = 0.6;
-/// Growth is slow near the measured rate, and fast once that measurement is evidently outdated.
+/// Growth is slow near the measured rate, and fast once that measurement is evidently outdated, or
+/// if it was inconclusive.
 const SLOW_GROWTH: f64 = 1.015;
 const SLOW_GROWTH_ROUNDS: u32 = 12;
 const FAST_GROWTH: f64 = 1.25;
@@ -41,6 +42,8 @@ const FAST_GROWTH: f64 = 1.25;
 struct Experiment {
     previous_rate: f64,
     delivery_rate: f64,
+    /// Whether `delivery_rate` may be the application's rate, and the signal a stall of a host.
+    is_inconclusive: bool,
     /// Whether the packets sent at the previous rate have left the network.
     has_drained: bool,
 }
@@ -123,7 +126,10 @@ impl RateEstimator {
     fn start_experiment(&mut self, round: &Round) {
         let delivery_rate = round.delivery_rate.min(self.rate);
         let previous_rate = self.rate;
-        self.experiment = Some(Experiment { previous_rate, delivery_rate, has_drained: false });
+        let is_inconclusive = round.get_total_bytes() <= FULL_LOAD_SHARE * self.get_window()
+            && round.get_loss_ratio() - self.base_loss < LOSS_THRESHOLD / 2.0;
+        self.experiment =
+            Some(Experiment { previous_rate, delivery_rate, is_inconclusive, has_drained: false });
         self.set_rate(delivery_rate / 2.0);
     }
 
@@ -131,7 +137,7 @@ impl RateEstimator {
         if !experiment.has_drained {
             self.experiment = Some(Experiment { has_drained: true, ..experiment });
         } else if self.measure_congestion(round) <= 0.5 {
-            self.growth_rounds = 0;
+            self.growth_rounds = if experiment.is_inconclusive { SLOW_GROWTH_ROUNDS } else { 0 };
             self.set_rate(experiment.delivery_rate * 0.95);
         } else if round.get_loss_ratio() > MAX_BASE_LOSS {
             self.start_experiment(round);
@@ -255,6 +261,31 @@ mod tests {
             LinkModel { rate: 12.5e6, rtt: 0.7, loss: 0.0 },
             9,
         );
+    }
+
+    /// Returns an estimator after one delayed round without loss that used 40% of the window, as
+    /// observed when a thread of either host stalls.
+    fn create_stalled_estimator(delivery_rate: f64) -> RateEstimator {
+        let mut estimator = create_estimator();
+        estimator.record_round(&Round {
+            acknowledged_bytes: (0.4 * estimator.get_window()) as u64,
+            lost_bytes: 0,
+            min_rtt: Duration::from_millis(500),
+            delivery_rate,
+        });
+        assert_eq!(estimator.rate, delivery_rate / 2.0);
+        estimator
+    }
+
+    #[test]
+    fn rate_recovers_quickly_from_a_stall_of_a_partly_used_link() {
+        assert_converges(&mut create_stalled_estimator(35e6), NOMINAL, 9);
+    }
+
+    #[test]
+    fn narrow_link_with_a_long_queue_is_measured_again() {
+        let link = LinkModel { rate: 35e6, ..NOMINAL };
+        assert_converges(&mut create_stalled_estimator(link.rate), link, 6);
     }
 
     #[test]
