@@ -233,6 +233,8 @@ so `variants.json` publishes those. The Go verifier must decode all. The two Pyt
 that they do not exclude by name, and may exclude no reason or reference. At its first run, the file showed that the Go verifier refused an alarm
 whose proof is about the tree of checkpoints. The promise checker also could not read a head after a readmission.
 
+Replicas now write shared leaves. [drain-cost.md](drain-cost.md#the-profile-of-real-replicas) has their gain.
+
 ## Step D: packed holds
 
 `drain-cost.toml` with dev builds of one commit, with and without the packer and the prefetch of plans, at the same time, three times.

@@ -97,3 +97,46 @@ freed pages every 4 s. It now keeps them for 10 minutes while 4 GiB are availabl
 time in such faults, one run each on a busy machine: 103 against 9 ms in the 18 s after a set-up, and 155
 against 53 ms in a drain and the next 20 s. Peak memory rose by 7% and 2%. The effect on latency was not
 measured by itself.
+
+## The profile of real replicas
+
+After [the redesign](batch-drain.md), an unpaced reference drain reached only 2.0 million holds and outcomes/s per region, because the 16 cores of the bulk threads
+were saturated. A follower's executor took 736 ns per transfer, where the benchmarks of its parts add up to 400.
+
+`perf record -g` sampled 2 x 3 replicas of a release build with frame pointers: 4 million accounts, 3 million holds each way, the reference's live load,
+and a fixed rate of 2 million/s. The Xeon had a load average of 40 to 90. Each column is one run, and the third had 1 million accounts. Rows that a
+step did not change show the noise; a run at a load of over 100 was 37% slower throughout.
+
+| ns per transfer | Before | With steps 1 to 5 | With steps 1 to 7 |
+|---|---|---|---|
+| Decoding | 72 | 72 | 50 |
+| Credits; releases | 75; 58 | 75; 68 | 65; 49 |
+| The events' leaves and tree | 269 | 53 | 58 |
+| Signing points | 33 | 31 | 22 |
+| Listing the ids; inserting them | 56; 23 | 26; 24 | 21; 25 |
+| Listing the resolutions; freeing blocks | 16; 14 | Under 4; 9 | Under 4; 9 |
+| **A follower's executor,** with the live load | **689** | **440** | **377** |
+| The leader's `history`; `packer`; `gateway` | 293; 148; 391 | 35; 431; 388 | Under 3; 320; 299 |
+
+| Step | Gain by itself, ns |
+|---|---|
+| 1. Shared leaves | 216 on every replica. The leader's packers pay about 230 |
+| 2. No [preparation](#less-work-in-the-executor) on the leader. Three quarters of its hashing came too late, and was done again | About 230 on the leader |
+| 3. The ids and the resolutions visit a batch, not an event per credit | About 43 on every replica |
+| 4. The block cache keeps neither decoded holds nor trees | 5, and 10 in page faults |
+| 5. The gateway verifies eight batches with one proof | About 45 on the leader |
+| 6. Columns on the stack, constant widths, and repeats without a branch | In `measure_packing`, three alternating runs: decoding 23 + 9 to 19 + 6, and packing 83 to 39. One run of the new code was a third slower throughout |
+| 7. A table by currency instead of a B-tree | 18 in the gateway, and about 10 in a plan's check |
+| No digest for reads of a block whose tree is cheaper | About 25, calculated from its bytes |
+
+**Nothing was hidden in the kernel, in copies or in copy-on-write pages.** The benchmarks omitted the id index and the freeing of blocks, and ran with warm caches.
+A real executor runs for a millisecond at a time, so it starts each block with cold ones: inserting an id takes 23 ns instead of 6 to 13, and decoding twice as long.
+The node and the log were wrong suspects. Most of their 700 ns was the live load's rounds, divided by a long drain; without those they take about 45 ns. The test bed's relay takes 50 ns per transfer, once.
+
+Loading 128 bucket heads of the memtable ahead of their inserts gained nothing: 70% of the time moved into those loads. It was dropped.
+
+### The fixed time
+
+A trace of each stage on a link of 250 ms and 0.5% loss, in seconds from the heal: the session opens at 0.5 to 0.8, the first holds leave at 0.9 to 1.1, after a status and a
+head, and the first are credited at 1.4 to 1.6, because a range usually waits for one retransmission. The last release follows the last credit by 0.2 to 0.5 s. So about
+1.8 s are fixed, and 10 s need 1.6 million holds and outcomes/s. The first send window of 786,000 holds is resolved about 1 s after it was sent, so it limits a link only above that rate per second.
