@@ -63,7 +63,7 @@ use self::recent_ranges::RecentRanges;
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
 
-const EVENT_INDEX_BITS: u32 = 17;
+const EVENT_INDEX_BITS: u32 = zledger_storage::VALUE_LOW_BITS;
 /// Covers the probes of a proof's search for an earlier checkpoint.
 const CACHED_CHECKPOINT_COUNT: usize = 64;
 
