@@ -139,13 +139,39 @@ The loss applied to messages and to both directions of a probe, in a temporary p
 | Loss of 30%; 50% | 1.6 s; 3.0 s | 1.6 s; 3.0 s |
 | Loss of 60%; 75% | 4.3 s; 6.0 s | 5.7 s; 6.5 s |
 
-Two cases remain, and neither was changed:
+A link that answers one probe in 3 s stays `connected`. The simulator repeats a lost message after one round trip, whereas QUIC backs off
+exponentially, so the last two rows are lower bounds.
 
-- **Loss.** A link that answers one probe in 3 s stays direct. The simulator repeats a lost message after one round trip, whereas QUIC backs off
-  exponentially, so the last two rows are lower bounds.
-- **A narrow link.** At 1 Mbit/s a process test built a backlog beside an idle detour. Probes do not queue behind holds, so the round trip stays low
-  and the link `connected`. The simulator has no link rates, and cannot show it. The backlog's age is no safe trigger: every drain has an old backlog, and a
-  detour has at most 45% of a link's rate. It needs a comparison of the two paths' measured rates, and a rule for returning to a link that carries no load.
+## Narrow links
+
+At 1 Mbit/s a backlog grew beside an idle detour. Probes do not queue behind holds, so the round trip stayed low and the link `connected`.
+
+| Signal | Why not, or why |
+|---|---|
+| The backlog's age | Every drain has an old backlog, and a detour has at most 45% of a link's rate |
+| The receiver waits for holds that a head announces | The sender may withhold them, for its mode or its pacer |
+| A rate under a tenth of the configured one | That is 100 Mbit/s by default, which a drain on an overloaded host can miss |
+| **The sender's ranges stay unreported for 1 s, and under 1 MB/s is reported in 2 s** | The cursor counts received ranges, not applied ones, so only the path is timed. It needs no new message |
+
+The link's mode does not change: without a relay, an autonomous link would delay holds by 30 s. An idle link shows no rate, and padding on the
+direct session would need a new kind of message, so the holds return by trial: after 1, 4 and then every 16 minutes. A detour that is narrow too is left after 6 s, and taken again if the
+direct link then has under half of its rate. Comparing with the rate that started the trial was wrong: that was usually 0, because the transport was still
+flooding the link, so a drain would have kept a detour with half of the rate.
+
+3 x 1 replicas, 12,000 transfers/s in each region of which 80% cross, round trips of 180 ms directly and 400 ms over the relay, 0.5% loss, dev profile,
+at a load average of 70 to 130. The figures are the finality p99 of the two ends:
+
+| Link | First 12 s | Next 40 s | The 30 s with the return |
+|---|---|---|---|
+| Cut, one run | 5.6-5.7 s | 3.2-3.4 s | |
+| 1 Mbit/s, two runs | 6.4-7.1 s | 2.4-3.7 s | 8.6-10.3 s |
+| The same, with periods of 0.3 s after a return, one run at a load of 55 | 5.9-6.4 s | 2.1-2.2 s | 6.7-7.2 s |
+
+A return costs more than the first switch, because the direct session is dialled again on the narrow link, which took 2.1 s. Dialling it during the
+detour would save that, and was not built. The middle column misses the target of 1.5 s with either fault; its cause was not traced.
+
+At first the detour needed a round trip under `enter_rtt_ms`. Two runs at a load of 130, with a local p99 of up to 2 s, then had payments of 21 to 61 s. Their logs
+were not kept; the guess is that the detour counted as slow. Any round trip is now accepted, and that load was not repeated.
 
 ## One end activated
 

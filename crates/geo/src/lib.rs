@@ -38,6 +38,7 @@ mod lag;
 mod link;
 mod members;
 mod message;
+mod narrow_link;
 mod output;
 mod peer;
 mod restart_limiter;

@@ -20,6 +20,7 @@ use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
 use crate::lag::LagDetector;
 use crate::link::LinkMonitor;
 use crate::message::{Advertisement, ChannelBatchRange, Epoch, Message, Report, Status};
+use crate::narrow_link::NarrowLinkMonitor;
 use crate::output::Outputs;
 use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
@@ -65,6 +66,7 @@ pub(crate) struct Peer {
     status_number: u64,
     pub link: LinkMonitor,
     pub detour: DetourMonitor,
+    narrow_link: NarrowLinkMonitor,
     pub arrivals: ArrivalCounter,
     holds: StreamReceiver,
     outcomes: StreamReceiver,
@@ -126,6 +128,7 @@ impl Peer {
             detour: DetourMonitor::new(
                 state.is_flushing_continuously().then(|| now.monotonic_ms()),
             ),
+            narrow_link: NarrowLinkMonitor::default(),
             arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
@@ -163,6 +166,7 @@ impl Peer {
         self.holds.open_session();
         self.outcomes.open_session();
         self.detour.set_session(via);
+        self.narrow_link.close_session();
         if via.is_none() {
             self.link.handle_connected(now);
         }
@@ -193,6 +197,7 @@ impl Peer {
     pub fn close_session(&mut self) {
         self.session = None;
         self.detour.set_session(None);
+        self.narrow_link.close_session();
     }
 
     /// Returns the round trip of the path that the session takes, or 0 if it is unknown.
@@ -212,7 +217,8 @@ impl Peer {
         outputs: &mut Outputs,
     ) {
         let direct = self.link.get_direct_condition(now, &view.peers[self.id.index()]);
-        let settings = self.link.get_settings();
+        let (direct, settings) =
+            (self.narrow_link.adjust_condition(direct), self.link.get_settings());
         if let Some(policy) =
             self.detour.poll_policy(now.monotonic_ms(), settings, is_allowed, direct)
         {
@@ -225,6 +231,7 @@ impl Peer {
     /// soon is ignored, and a later status repeats it.
     pub fn handle_status(&mut self, now: Now, status: Status) -> Option<Advertisement> {
         let Status { incarnation, number, report } = status;
+        let (rtt_ms, is_detour) = (self.get_session_rtt_ms(), self.detour.get_status().is_some());
         let Session { senders, restarts, .. } = self.session.as_mut()?;
         let epochs = [report.heads.epoch, report.holds.epoch, report.outcomes.epoch];
         let current = senders.as_mut().filter(|senders| senders.status_id.0 == incarnation);
@@ -237,8 +244,13 @@ impl Peer {
             Some(senders) => {
                 (senders.status_id.1, senders.epochs) = (number, epochs);
                 senders.heads.handle_cursor(&report.heads);
-                senders.holds.handle_cursor(report.holds);
-                senders.outcomes.handle_cursor(report.outcomes);
+                senders.outcomes.handle_cursor(now, report.outcomes);
+                let progress = senders.holds.handle_cursor(now, report.holds);
+                if let Some(bytes_per_second) =
+                    self.narrow_link.handle_status(now.monotonic_ms(), progress, rtt_ms, is_detour)
+                {
+                    tracing::warn!(peer = %self.id, bytes_per_second, "the direct link is narrow");
+                }
             }
             None => {
                 *senders = Some(Senders {

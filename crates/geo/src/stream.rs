@@ -14,7 +14,7 @@ mod receiver;
 mod sender;
 
 pub(crate) use receiver::StreamReceiver;
-pub(crate) use sender::StreamSender;
+pub(crate) use sender::{SendProgress, StreamSender};
 use zledger_types::{PriorityClass, Stream};
 
 /// The transport parameters of a stream.

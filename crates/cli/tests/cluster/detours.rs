@@ -1,8 +1,9 @@
 //! Transfers between `sg` and `fra` that pass through a third region.
 
+use uuid::Uuid;
 use zledger_client::Method;
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
-use zledger_client::api::{LinkMode, LinkRoute, Reason, TransferRequest};
+use zledger_client::api::{LinkMode, LinkRoute, Reason, ReceiptMode, TransferRequest};
 use zledger_testbed::relay::LinkConditions;
 use zledger_testbed::{ClusterOptions, LinkOptions};
 
@@ -139,6 +140,36 @@ async fn detour_serves_a_one_way_cut_and_a_slow_link() {
     wait_for_route(&cluster, LinkRoute::Direct, None).await;
     wait_until_settled(&cluster, &send_transfers(&cluster).await).await;
     check_balances(cluster, 3).await;
+}
+
+/// Probes bypass the queue of holds, so the link stays connected.
+#[tokio::test]
+async fn holds_take_a_detour_around_a_link_that_slows_to_1_mbit() {
+    let cluster = start_cluster(&REGIONS, 1, |_| {}).await;
+    cluster.open_account("sg:1:2", 1_000_000).await;
+    cluster.open_account("fra:1:2", 0).await;
+    wait_for_route(&cluster, LinkRoute::Direct, None).await;
+    let conditions = LinkConditions { bandwidth_mbit: 1.0, ..create_conditions(20.0) };
+    cluster.controller.set_link(LINK, conditions).await.unwrap();
+    // The direct link would need about 50 s for them. The references are incompressible.
+    let create_request = |_| {
+        let reference = (0..4).map(|_| Uuid::new_v4().simple().to_string()).collect::<String>();
+        TransferRequest { reference: Some(reference), ..build_transfer("sg:1:2", "fra:1:2", 1) }
+    };
+    let (requests, client) =
+        (Vec::from_iter((0..40_000).map(create_request)), cluster.get_client("bank-1"));
+    for batch in requests.chunks(4000) {
+        client.send_transfers(batch, ReceiptMode::Shared).await.unwrap();
+    }
+    wait_until("the holds take a detour beside the connected link", async || {
+        let link = cluster.get_link("sg", "fra").await;
+        (link.mode, link.via.as_deref()) == (LinkMode::Connected, Some("va"))
+    })
+    .await;
+    wait_until_settled(&cluster, &requests[requests.len() - 1..]).await;
+    assert_eq!(cluster.get_balances("fra:1:2").await, (40_000, 0));
+    wait_until_settled(&cluster, &send_transfers(&cluster).await).await;
+    check_balances(cluster, 1).await;
 }
 
 #[tokio::test]

@@ -25,6 +25,15 @@ const POSITION_INTERVAL_MS: u64 = 500;
 /// The size of a hold without a reference, by which the sender estimates the holds in a range.
 const HOLD_BYTES: u64 = 32;
 
+/// How fast the transport carries a stream.
+#[derive(Clone, Copy)]
+pub(crate) struct SendProgress {
+    /// The age of the oldest range that the receiver has not reported, or 0.
+    pub unacknowledged_ms: u64,
+    /// The window cost of the ranges that the last cursor has acknowledged.
+    pub received_bytes: u64,
+}
+
 /// The state of one session's stream.
 pub(crate) struct StreamSender {
     peer: RegionId,
@@ -33,8 +42,8 @@ pub(crate) struct StreamSender {
     cursor: StreamCursor,
     /// The first channel batch that was not sent in this epoch.
     next_index: u64,
-    /// The end index and window cost of each range beyond `cursor`.
-    inflight: VecDeque<(u64, u64)>,
+    /// The end index, window cost and send time in milliseconds of each range beyond `cursor`.
+    inflight: VecDeque<(u64, u64, u64)>,
     inflight_bytes: u64,
     last_send_ms: u64,
     /// The time at which the ranges so far would have been sent by spreading each window.
@@ -64,16 +73,20 @@ impl StreamSender {
         }
     }
 
-    pub fn handle_cursor(&mut self, cursor: StreamCursor) {
+    pub fn handle_cursor(&mut self, now: Now, cursor: StreamCursor) -> SendProgress {
         if cursor.epoch != self.cursor.epoch {
             *self = Self::new(self.peer, self.stream, cursor);
         }
         self.cursor = cursor;
         self.next_index = self.next_index.max(cursor.next_index);
-        while let Some((_, cost)) = self.inflight.pop_front_if(|(end, _)| *end <= cursor.next_index)
-        {
-            self.inflight_bytes -= cost;
+        let mut received_bytes = 0;
+        while let Some((_, cost, _)) = self.inflight.pop_front_if(|it| it.0 <= cursor.next_index) {
+            received_bytes += cost;
         }
+        self.inflight_bytes -= received_bytes;
+        let unacknowledged_ms =
+            self.inflight.front().map_or(0, |(.., sent_at_ms)| now.monotonic_ms() - sent_at_ms);
+        SendProgress { unacknowledged_ms, received_bytes }
     }
 
     /// Returns whether a new channel batch would wait behind several full ranges.
@@ -113,7 +126,7 @@ impl StreamSender {
                 result => result?,
             };
             self.next_index = range.get_end_index();
-            self.inflight.push_back((self.next_index, range.get_window_cost()));
+            self.inflight.push_back((self.next_index, range.get_window_cost(), now.monotonic_ms()));
             self.inflight_bytes += range.get_window_cost();
             let duration_us = rtt_ms.max(MIN_SPREAD_MS) * 1000 * range.get_window_cost()
                 / window_bytes.max(MIN_SPREAD_BYTES);
