@@ -428,6 +428,11 @@ impl<S: GatewayStore> Gateway<S> {
         DrainDemand { arrival_count, is_send_limited: senders.any(|sender| sender.is_rate_limited) }
     }
 
+    /// Returns the store that the gateway reads.
+    pub fn get_store(&self) -> &S {
+        &self.store
+    }
+
     /// Returns the recent median round trip to `region`, or `None` if the link is silent.
     pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
         let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;

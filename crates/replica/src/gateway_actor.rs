@@ -1,5 +1,6 @@
 //! The actor that certifies heads and, on the leader, runs the [`Gateway`] to the other regions.
 
+mod backlog_cache;
 mod debit_query;
 mod head_schedule;
 mod packer;
@@ -170,8 +171,7 @@ impl GatewayActor {
                     disabled_detours: self.context.settings.disabled_detours.clone(),
                     seed: self.seed.wrapping_add(leadership.start_height),
                 };
-                let store =
-                    HistoryStore { context: self.context.clone(), loader: self.loader.clone() };
+                let store = HistoryStore::new(self.context.clone(), self.loader.clone());
                 let now = self.context.read_time(ports.now());
                 self.gateway = Some(Gateway::new(config, store, view, now)?);
                 self.sampler = RegionSampler::default();
@@ -364,6 +364,8 @@ impl Actor for GatewayActor {
         if now.monotonic_us >= self.next_tick_us {
             self.next_tick_us = now.monotonic_us + TICK_US;
             gateway.tick(now);
+            let is_silent = |peer| gateway.get_rtt_ms(peer).is_none();
+            gateway.get_store().update_backlog_cache(now, is_silent)?;
             self.debit_query.poll_calls(&self.context, leadership, ports);
         }
         if let Some(request) = self.sampler.poll_request(&self.context, now) {

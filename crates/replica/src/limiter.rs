@@ -274,6 +274,11 @@ impl Limiter {
         }
     }
 
+    /// Returns the last measurement of the memory.
+    pub fn get_memory(&self) -> Option<MemoryStatus> {
+        self.0.lock().memory
+    }
+
     /// Returns the disk space and the memory.
     pub fn measure_resources(&self, now: Now) -> [Resource; 2] {
         let (state, mut resources) = (self.0.lock(), [Resource::default(); 2]);

@@ -10,23 +10,61 @@ use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
+    Checkpoint, EventRangeProof, Hash, Now, PrefixProof, RegionId, RequestKey, Stream, Tree,
 };
 
+use super::backlog_cache::{BacklogCache, LoadLimits};
 use crate::context::Context;
 use crate::history::HistoryReader;
 use crate::history_loader::HistoryLoader;
 
 #[derive(Clone)]
 pub(super) struct HistoryStore {
-    pub context: Arc<Context>,
-    pub loader: HistoryLoader,
+    context: Arc<Context>,
+    loader: HistoryLoader,
+    backlog: BacklogCache,
+}
+
+impl HistoryStore {
+    pub fn new(context: Arc<Context>, loader: HistoryLoader) -> Self {
+        Self { context, loader, backlog: BacklogCache::default() }
+    }
+
+    /// Frees the resolved hold batches, and loads further ones of each large backlog whose link
+    /// `is_silent`, at the rate of background work.
+    pub fn update_backlog_cache(
+        &self,
+        now: Now,
+        is_silent: impl Fn(RegionId) -> bool,
+    ) -> io::Result<()> {
+        let Context { history, settings, limiter, .. } = &*self.context;
+        let (view, mut backlogs) = (history.get_view(), Vec::new());
+        for (peer, channel) in (0..).map(RegionId).zip(&view.channels) {
+            self.backlog.discard_before(peer, channel.resolving_index);
+            if view.expects_release_plans(peer, settings.min_planned_backlog) && is_silent(peer) {
+                backlogs.push((peer, history.files.get_stream(peer, Stream::Holds).records.len()));
+            }
+        }
+        let limits = LoadLimits {
+            now_us: now.monotonic_us,
+            bytes_per_second: self.context.get_background_bytes_per_second(),
+            memory: limiter.get_memory(),
+        };
+        self.backlog.load_batches(&backlogs, limits, |peer, index| {
+            self.read_stored_batch(peer, Stream::Holds, index)
+        })
+    }
+
+    fn read_stored_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let file = self.context.history.files.get_stream(peer, stream);
+        self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
+    }
 }
 
 impl GatewayStore for HistoryStore {
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let file = self.context.history.files.get_stream(peer, stream);
-        self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
+        let cached = (stream == Stream::Holds).then(|| self.backlog.get_batch(peer, index));
+        cached.flatten().map_or_else(|| self.read_stored_batch(peer, stream, index), Ok)
     }
 
     fn read_channel_batch_blocking(

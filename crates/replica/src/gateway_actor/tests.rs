@@ -107,7 +107,7 @@ fn corruption_that_only_a_load_of_checkpoints_meets_is_recorded() {
     records.sync().unwrap();
     disk.open("derived-checkpoints").unwrap().write_at(200, b"damage").unwrap();
     disk.set_cold(true);
-    let store = HistoryStore { context: host.context.clone(), loader: host.loader.clone() };
+    let store = HistoryStore::new(host.context.clone(), host.loader.clone());
     assert!(!store.prepare_checkpoint(1));
     run_loads(&host, &ports);
     store.prepare_checkpoint(1);
@@ -125,7 +125,7 @@ fn hold_batch_with_valid_checksums_and_another_leaf_is_never_returned() {
         file.append(&[2; 100], zledger_merkle::hash_leaf(&[1; 100])).unwrap();
         file.sync().unwrap();
         disk.set_cold(is_cold);
-        let store = HistoryStore { context: host.context.clone(), loader: host.loader.clone() };
+        let store = HistoryStore::new(host.context.clone(), host.loader.clone());
         let get_error_kind = || store.read_channel_batch(peer, stream, 0).unwrap_err().kind();
         if is_cold {
             assert_eq!(get_error_kind(), io::ErrorKind::WouldBlock);
