@@ -68,11 +68,14 @@ outstanding, and 1.58-1.83 s with all of it queued at once.
 In a drain on an overloaded host, one direction delivered about 6 MB/s for 12 s while 40 MB waited to be sent. Later runs logged the
 estimator: a thread of a replica or of the relay stalled, one round took 370 to 490 ms, and the experiment found the signal gone. So the
 link's rate became that round's delivery rate, 32 to 69 MB/s, which was only the sender's pace. It then grows by 1.5% a round for 12 rounds,
-and each further stall lowers it again. The run with 6 MB/s had no such log, so its cause is inferred.
+and each further stall lowers it again. A log at a load average of 200 showed that sequence down to 1 MB/s. It also showed a second cause: the pacer's late timers
+kept a waiting backlog at 30 to 55% of the window, and the rate grew only above 60%. In an unpaced reference drain on another machine, with steal time, three of six
+links slowed to 5 to 15 MB/s in the same way, without such a log. This may be the [tail of regions](drain-time.md#what-it-shows) that was blamed on the pacers.
 
-A round without added loss that used at most 60% of the window now counts as inconclusive, and the rate grows by 25% a round at once. In the fluid model, it
-returns from 35 to 125 MB/s within 9 rounds; before, it was at 37 MB/s by then. A narrow link with a long queue pays one more experiment, whose window is full.
-Ignoring such rounds was rejected: that queue could then grow to 60% of the configured window.
+- A round without added loss that used at most 60% of the window starts an experiment only if the next round is delayed too. A narrow link with a long queue is then overloaded for one more round.
+  Ignoring all such rounds was rejected: that queue could grow to 60% of the configured window.
+- After such an experiment, the rate grows by 25% a round at once. In the fluid model, it returns from 35 to 125 MB/s within 9 rounds; before, it was at 37 MB/s by then.
+- The rate also grows in a round in which quinn always had data waiting.
 
 ### Rejected: exact pacing
 

@@ -57,9 +57,17 @@ impl Controller for RateController {
         self.last_sent = now;
     }
 
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        bytes: u64,
+        is_app_limited: bool,
+        _: &RttEstimator,
+    ) {
         self.estimator.record_rtt(now - sent);
-        if let Some(round) = self.recorder.record_acknowledgement(now, sent, bytes) {
+        if let Some(round) = self.recorder.record_acknowledgement(now, sent, bytes, is_app_limited)
+        {
             self.estimator.record_round(&round);
         }
     }

@@ -4,6 +4,9 @@
 //! them apart by experiment: it sends at half the delivery rate for two rounds. If the signal
 //! disappears, it was overload, and the delivery rate is the link's real rate. If it remains, it is
 //! the new baseline, and the previous rate is restored.
+//!
+//! A stall of either host also lengthens a round, and ends by itself. So delay alone, in a round that
+//! did not fill the window, counts only if the next round has it too.
 
 use std::time::Duration;
 
@@ -30,7 +33,8 @@ const MIN_WINDOW_DURATION: Duration = Duration::from_millis(10);
 const MIN_RATE: f64 = 50_000.0;
 /// A round that used less than this share of the window says nothing about the link's rate.
 const LIGHT_LOAD_SHARE: f64 = 0.125;
-/// The rate grows only in rounds that used this share of the window.
+/// The rate grows only in rounds that used this share of the window, or in which data waited: on a
+/// busy host, the pacer's late timers keep a backlog below this share.
 const FULL_LOAD_SHARE: f64 = 0.6;
 /// Growth is slow near the measured rate, and fast once that measurement is evidently outdated, or
 /// if it was inconclusive.
@@ -60,6 +64,8 @@ pub(super) struct RateEstimator {
     loss_history: [f64; LOSS_HISTORY_LENGTH],
     growth_rounds: u32,
     experiment: Option<Experiment>,
+    /// The delivery rate of the previous round, if its delay may have been a stall.
+    unconfirmed_rate: Option<f64>,
 }
 
 impl RateEstimator {
@@ -72,6 +78,7 @@ impl RateEstimator {
             loss_history: [0.0; LOSS_HISTORY_LENGTH],
             growth_rounds: 0,
             experiment: None,
+            unconfirmed_rate: None,
         }
     }
 
@@ -93,20 +100,30 @@ impl RateEstimator {
             let Self { rate, base_rtt, experiment, .. } = *self;
             tracing::debug!(rate, ?base_rtt, load, ?round, ?experiment, "a loaded round ended");
         }
+        let unconfirmed_rate = self.unconfirmed_rate.take();
         if let Some(experiment) = self.experiment.take() {
             self.continue_experiment(experiment, round);
         } else if load < LIGHT_LOAD_SHARE {
             self.base_rtt = Some(round.min_rtt);
-        } else if self.measure_congestion(round) > 1.0 {
-            self.start_experiment(round);
-        } else {
+        } else if self.measure_congestion(round) <= 1.0 {
             self.base_loss = self.base_loss.min(round.get_loss_ratio());
             if self.measure_congestion(round) > 0.5 {
-                self.growth_rounds = 0;
-            } else if load > FULL_LOAD_SHARE {
+                self.growth_rounds = if self.may_be_stall(round) { self.growth_rounds } else { 0 };
+            } else if load > FULL_LOAD_SHARE || round.is_backlogged {
                 self.increase_rate();
             }
+        } else if unconfirmed_rate.is_none() && self.may_be_stall(round) {
+            self.unconfirmed_rate = Some(round.delivery_rate);
+        } else {
+            let delivery_rate = round.delivery_rate.max(unconfirmed_rate.unwrap_or(0.0));
+            self.start_experiment(&Round { delivery_rate, ..*round });
         }
+    }
+
+    /// Returns whether `round` neither filled the window nor has added loss.
+    fn may_be_stall(&self, round: &Round) -> bool {
+        round.get_total_bytes() <= FULL_LOAD_SHARE * self.get_window()
+            && round.get_loss_ratio() - self.base_loss < LOSS_THRESHOLD / 2.0
     }
 
     /// Returns the stronger of the delay and loss signals, as a multiple of its threshold.
@@ -126,8 +143,7 @@ impl RateEstimator {
     fn start_experiment(&mut self, round: &Round) {
         let delivery_rate = round.delivery_rate.min(self.rate);
         let previous_rate = self.rate;
-        let is_inconclusive = round.get_total_bytes() <= FULL_LOAD_SHARE * self.get_window()
-            && round.get_loss_ratio() - self.base_loss < LOSS_THRESHOLD / 2.0;
+        let is_inconclusive = self.may_be_stall(round);
         self.experiment =
             Some(Experiment { previous_rate, delivery_rate, is_inconclusive, has_drained: false });
         self.set_rate(delivery_rate / 2.0);
@@ -190,6 +206,7 @@ mod tests {
                 lost_bytes: (window - delivered) as u64,
                 min_rtt: Duration::from_secs_f64(rtt),
                 delivery_rate: delivered / rtt,
+                is_backlogged: true,
             });
         }
     }
@@ -263,18 +280,49 @@ mod tests {
         );
     }
 
-    /// Returns an estimator after one delayed round without loss that used 40% of the window, as
-    /// observed when a thread of either host stalls.
-    fn create_stalled_estimator(delivery_rate: f64) -> RateEstimator {
-        let mut estimator = create_estimator();
+    /// Records a round without loss that uses 40% of the window.
+    fn record_partial_round(
+        estimator: &mut RateEstimator,
+        rtt_ms: u64,
+        delivery_rate: f64,
+        is_backlogged: bool,
+    ) {
         estimator.record_round(&Round {
             acknowledged_bytes: (0.4 * estimator.get_window()) as u64,
             lost_bytes: 0,
-            min_rtt: Duration::from_millis(500),
+            min_rtt: Duration::from_millis(rtt_ms),
             delivery_rate,
+            is_backlogged,
         });
+    }
+
+    /// Returns an estimator whose experiment has started after two delayed rounds.
+    fn create_stalled_estimator(delivery_rate: f64) -> RateEstimator {
+        let mut estimator = create_estimator();
+        record_partial_round(&mut estimator, 500, delivery_rate, false);
+        record_partial_round(&mut estimator, 500, delivery_rate / 3.0, false);
         assert_eq!(estimator.rate, delivery_rate / 2.0);
         estimator
+    }
+
+    #[test]
+    fn separate_stalls_keep_the_rate() {
+        let mut estimator = create_estimator();
+        for rtt_ms in [500, 300].repeat(10) {
+            record_partial_round(&mut estimator, rtt_ms, 35e6, false);
+            assert_eq!(estimator.rate, CONFIGURED_RATE);
+        }
+    }
+
+    #[test]
+    fn only_a_backlog_raises_the_rate_without_filling_the_window() {
+        for (is_backlogged, expected) in [(true, CONFIGURED_RATE), (false, 0.95 * 35e6)] {
+            let mut estimator = create_stalled_estimator(35e6);
+            for rtt_ms in [300, 300, 350].repeat(5) {
+                record_partial_round(&mut estimator, rtt_ms, 15e6, is_backlogged);
+            }
+            assert_eq!(estimator.rate, expected);
+        }
     }
 
     #[test]
@@ -292,8 +340,13 @@ mod tests {
     fn light_traffic_keeps_the_rate_when_the_link_is_congested() {
         let mut estimator = create_estimator();
         let min_rtt = Duration::from_millis(400);
-        let round =
-            Round { acknowledged_bytes: 30_000, lost_bytes: 30_000, min_rtt, delivery_rate: 1e5 };
+        let round = Round {
+            acknowledged_bytes: 30_000,
+            lost_bytes: 30_000,
+            min_rtt,
+            delivery_rate: 1e5,
+            is_backlogged: false,
+        };
         estimator.record_round(&round);
         assert_eq!(estimator.rate, CONFIGURED_RATE);
     }

@@ -13,11 +13,18 @@ pub(super) struct Round {
     pub min_rtt: Duration,
     /// The highest sampled rate in bytes per second, which idle periods do not dilute.
     pub delivery_rate: f64,
+    /// Whether data waited for the window or the pacer at every acknowledgement.
+    pub is_backlogged: bool,
 }
 
 impl Round {
-    const EMPTY: Self =
-        Self { acknowledged_bytes: 0, lost_bytes: 0, min_rtt: Duration::MAX, delivery_rate: 0.0 };
+    const EMPTY: Self = Self {
+        acknowledged_bytes: 0,
+        lost_bytes: 0,
+        min_rtt: Duration::MAX,
+        delivery_rate: 0.0,
+        is_backlogged: true,
+    };
 
     pub fn get_total_bytes(&self) -> f64 {
         (self.acknowledged_bytes + self.lost_bytes) as f64
@@ -57,7 +64,9 @@ impl RoundRecorder {
         now: Instant,
         sent: Instant,
         bytes: u64,
+        is_app_limited: bool,
     ) -> Option<Round> {
+        self.round.is_backlogged &= !is_app_limited;
         self.round.min_rtt = self.round.min_rtt.min(now - sent);
         self.round.acknowledged_bytes += bytes;
         let sample_duration = (self.round.min_rtt / 4).max(MIN_SAMPLE_DURATION);
