@@ -140,3 +140,20 @@ Loading 128 bucket heads of the memtable ahead of their inserts gained nothing: 
 A trace of each stage on a link of 250 ms and 0.5% loss, in seconds from the heal: the session opens at 0.5 to 0.8, the first holds leave at 0.9 to 1.1, after a status and a
 head, and the first are credited at 1.4 to 1.6, because a range usually waits for one retransmission. The last release follows the last credit by 0.2 to 0.5 s. So about
 1.8 s are fixed, and 10 s need 1.6 million holds and outcomes/s. The first send window of 786,000 holds is resolved about 1 s after it was sent, so it limits a link only above that rate per second.
+
+## The backlog in the leader's memory
+
+With release plans only the leaders read their outbox, at 75 MB/s together. In an experiment on an idle machine, the median sync of a drain took 2.0 to 2.8 ms in
+three runs with an evicted outbox, and 1.5 ms in one with a cached one. An outage has hours to spare, so the leader now loads and verifies the oldest 256 MiB of the
+backlogs while their links are silent, at the rate of background work. It mostly follows the end of the file, which is still in the page cache.
+
+In one run of 2 x 3 replicas with 2 million holds each way, no replica read more than 8 MB in the drain; the outbox has 62 MB. The gateway also skips two reads and hashes of
+each batch, which were 120 ns per transfer in the profile above. The gain in latency was not measured by itself.
+
+| Option | Why not |
+|---|---|
+| The executor keeps each batch that it appends | Every replica would spend the memory, or a new leader would need a second mechanism |
+| Locking the file's pages | It needs a raised `RLIMIT_MEMLOCK`, and saves no hashing |
+| Keeping the release plans instead | The outcomes' boundaries and refusals are not known yet, and the sender needs the bytes anyway |
+
+A leader that is elected shortly before the heal, and the part of a backlog beyond the limit, still read the device. The leader's comparison of its plans afterwards now does too.
