@@ -159,10 +159,11 @@ class Cluster:
             *arguments, *options, timeout_seconds=2 * timeout_seconds
         )
 
-    async def restore_backup(self, backup: str, region: str, replica: int, *options: str) -> None:
-        """Write the data directory of a replica that has none from `backup`."""
+    async def restore_backup(self, backup: str, region: str, replica: int) -> int:
+        """Write the data directory of a replica that has none, and return its last height."""
         config = f"--config={self._get_config_path(region, replica)}"
-        await self._require_success("backup", "restore", backup, config, *options)
+        report = await self._require_success("backup", "restore", backup, config, "--json")
+        return int(json.loads(report)["last_height"])
 
     async def create_certificate(self, role: str, name: str) -> Path:
         """Return a new certificate for `role`, in a directory `name` that also has its key."""

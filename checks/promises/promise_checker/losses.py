@@ -70,36 +70,34 @@ class LossFaults(Injector):
         await asyncio.sleep(self.random.uniform(0, 1))
         replicas = self.client.members[region]
         await asyncio.gather(*(faults.apply_fault("kill", [replica]) for replica in replicas))
-        spare = self.client.replica_count
         for replica in replicas:
             self.cluster.destroy_disk(region, replica)
         if self.random.random() < 0.5:
             await self.run_command("heal")
         (base_height, indeterminate_ids), _ = await asyncio.gather(
-            self._readmit_backup(backup, verdict, [*replicas, spare]),
+            self._readmit_backup(backup, verdict),
             self._restart_leader(self.random.choice(peers)),
         )
-        await asyncio.gather(
-            *(self.cluster.restore_backup(backup, region, r, "--whole-region") for r in replicas)
+        last_heights = await asyncio.gather(
+            *(self.cluster.restore_backup(backup, region, r) for r in replicas)
         )
         loss = Loss(self.client.get_time(), region, base_height, verdict, indeterminate_ids)
         self.client.record.losses.append(loss)
         await faults.apply_fault("restart", replicas)
+        recovery = "region", "recover", region, "--statement=drill"
+        await self._run_client(*recovery, f"--accept-loss-above={last_heights[0]}")
         await self.run_command("heal")
         await faults.wait_until_ready()
         end = datetime.now(UTC).isoformat(timespec="seconds")
         await self._run_client("reconcile", "--require-final", f"--to={end}")
 
-    async def _readmit_backup(
-        self, backup: str, verdict: str, replicas: list[int]
-    ) -> tuple[int, list[str]]:
+    async def _readmit_backup(self, backup: str, verdict: str) -> tuple[int, list[str]]:
         """Return the last height of `backup`, and the ids of the indeterminate holds."""
-        stopped = f"--stopped-replica={','.join(map(str, replicas))}"
         request = await self._run_client(
             "backup", "request-readmission", backup, "--attestation=destroyed"
         )
         await self._run_client("admin", "approve-readmission", f"{backup}/readmission-request.json")
-        options = f"--indeterminate={verdict}", "--justification=drill", stopped
+        options = f"--indeterminate={verdict}", "--justification=drill"
         report = await self._run_client("backup", "readmit", backup, *options)
         listing = self.cluster.get_scratch_path(report["indeterminate_file"])
         holds = json.loads(listing.read_text())

@@ -24,6 +24,9 @@ pub struct Status {
     pub leader: Option<u8>,
     /// The leader's URL, if known.
     pub leader_url: Option<String>,
+    /// The number of the region's recoveries, as far as this replica knows.
+    #[serde(default)]
+    pub epoch: u64,
     /// The regional consensus term.
     pub term: u64,
     /// The height of the last applied block.

@@ -1,6 +1,6 @@
 //! The changes of credentials that a region's backup lacks, and that the other regions have.
 //!
-//! A restored region records them in its first block, so a revoked credential never works again.
+//! A recovered region records them in its first block, so a revoked credential never works again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,12 +8,13 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use zledger_client::api;
 use zledger_merkle::hash_leaf;
+use zledger_replica::epoch::CredentialState;
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, CredentialId, Credentials, Hash, INITIAL_HOLDER,
-    IssuedCredential, ProtocolVersion, Request, TransferId,
+    AdminAction, AdminRequest, CredentialId, Credentials, Hash, INITIAL_HOLDER, IssuedCredential,
+    ProtocolVersion, Request, TransferId,
 };
 
-/// The commands that a region's restore repeats. A credential's id is written as a hash.
+/// The commands that a recovery repeats. A credential's id is written as a hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CredentialChanges {
@@ -43,15 +44,15 @@ impl CredentialChanges {
     /// Compares `backup` with the list of credentials of each other region that answered.
     pub(crate) fn find_missing(
         operator: CredentialId,
-        administration: &Administration,
+        state: &CredentialState,
         peer_lists: &[&PeerCredentials],
     ) -> Result<Self> {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
-        let backup = &administration.credentials;
-        changes.enforces_listing = !administration.is_listing_enforced()
-            && peer_lists.iter().any(|it| it.is_listing_enforced);
+        let backup = &state.credentials;
+        changes.enforces_listing =
+            !state.is_listing_enforced && peer_lists.iter().any(|it| it.is_listing_enforced);
         changes.activates_version_2 =
-            changes.enforces_listing && administration.protocol_version < ProtocolVersion::V2;
+            changes.enforces_listing && state.protocol_version < ProtocolVersion::V2;
         let peers = peer_lists.iter().map(|it| parse_list(&it.list)).collect::<Result<Vec<_>>>()?;
         let revoked = peers.iter().flat_map(|peer| peer.revoked.keys());
         changes.revoked =
@@ -93,6 +94,16 @@ impl CredentialChanges {
 
     /// Returns the commands, with ids that follow from `seed`.
     pub(crate) fn build_requests(&self, seed: Hash) -> Vec<Request> {
+        let build_request = |(index, action): (u64, AdminAction)| {
+            let hash = hash_leaf(&[&seed.0[..], &index.to_le_bytes()].concat());
+            let id = TransferId(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+            let operator = CredentialId(self.operator.0);
+            Request::Administer(Box::new(AdminRequest { id, operator, action }))
+        };
+        (0..).zip(self.list_actions()).map(build_request).collect()
+    }
+
+    pub(crate) fn list_actions(&self) -> Vec<AdminAction> {
         let issuances = self.issued.iter().map(|(id, record)| AdminAction::IssueCredential {
             credential: CredentialId(id.0),
             record: record.clone(),
@@ -100,18 +111,11 @@ impl CredentialChanges {
         });
         let revocations =
             self.revoked.iter().map(|id| AdminAction::RevokeCredential(CredentialId(id.0)));
-        let build_request = |(index, action): (u64, AdminAction)| {
-            let hash = hash_leaf(&[&seed.0[..], &index.to_le_bytes()].concat());
-            let id = TransferId(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-            let operator = CredentialId(self.operator.0);
-            Request::Administer(Box::new(AdminRequest { id, operator, action }))
-        };
         let activation = (self.activates_version_2)
             .then_some(AdminAction::ActivateProtocolVersion(ProtocolVersion::V2));
         let enforcement =
             self.enforces_listing.then(|| AdminAction::RecordInitialCredentials(Vec::new()));
-        let actions = issuances.chain(revocations).chain(activation).chain(enforcement);
-        (0..).zip(actions).map(build_request).collect()
+        issuances.chain(revocations).chain(activation).chain(enforcement).collect()
     }
 }
 

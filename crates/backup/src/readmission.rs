@@ -54,8 +54,6 @@ pub struct RequestOptions {
 pub struct ReadmissionOptions {
     /// The client's credential.
     pub operator: CredentialId,
-    /// See [`CheckOptions::stopped_replicas`].
-    pub stopped_replicas: Vec<u8>,
     /// Regions whose evidence is not read. Every remaining one must have an alarm about each.
     pub skipped_regions: Vec<String>,
     /// See [`RebuildOptions::decision`].
@@ -128,7 +126,7 @@ pub async fn request_readmission(
     );
     ensure!(
         genesis.regions().len() > 1,
-        "a ledger of one region has no other region to approve; run `zledger backup check`"
+        "a ledger of one region has no other region to approve; run `zledger region recover`"
     );
     let region = &archive.manifest.region;
     let peers = Peers::new(archive, genesis, client, &skipped_regions)?;
@@ -171,8 +169,7 @@ pub async fn prepare_readmission(
     options: ReadmissionOptions,
     report_progress: Progress<'_>,
 ) -> Result<ReadmissionReport> {
-    let ReadmissionOptions { operator, stopped_replicas, skipped_regions, decision, receipts } =
-        options;
+    let ReadmissionOptions { operator, skipped_regions, decision, receipts } = options;
     let sources = Peers::new(archive, genesis, client, &skipped_regions)?;
     let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
         .context("the backup has no request; run `zledger backup request-readmission`")?;
@@ -184,13 +181,7 @@ pub async fn prepare_readmission(
             receipt.header.region == archive.region && receipt.header.height > document.base_height
         });
     sources.wait_until_recorded(&document).await?;
-    let check = CheckOptions {
-        operator,
-        skipped_regions,
-        asks_skipped_regions: false,
-        stopped_replicas,
-        accepts_rollback: true,
-    };
+    let check = CheckOptions { operator, skipped_regions };
     let (mut clearance, mut backup) =
         compare_with_regions(archive, genesis, client, replica_urls, &check, report_progress)
             .await?;

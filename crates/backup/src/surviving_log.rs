@@ -1,11 +1,11 @@
 //! The logs that a host still has, and what a backup lacks of each.
 //!
-//! One comparison decides both what `create --from-disk` copies and whether a region's restore may
-//! replace the log. A readable block that is not in the backup may be dropped in two cases only:
+//! The comparison decides what `create --from-disk` copies. A readable block that is not in the
+//! backup may be dropped in two cases only:
 //!
 //! - It is not known to be committed, and a later *elected* leader's log lacks it. The term of a
-//!   restore is no such evidence, because no voter compared its log with the restored one.
-//! - It is a restore's entry that ends the log, so no leader has ever committed it.
+//!   later epoch is no such evidence, because that may have started without this log.
+//! - It is the entry of a restore by release 0.3, and ends the log, so no leader has ever committed it.
 
 #[cfg(test)]
 mod tests;
@@ -17,11 +17,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use zledger_consensus::Entry;
-use zledger_replica::{
-    decode_block, find_recorded_log_end, has_rejoined, is_restore_entry, is_restored_between,
-};
+use zledger_replica::{find_recorded_log_end, has_epoch_boundary, has_rejoined};
 use zledger_storage::{LogRepair, Salvage};
-use zledger_types::get_unix_ms;
 
 use crate::Archive;
 use crate::overlay::OverlayDisk;
@@ -134,7 +131,9 @@ impl SurvivingLog {
         };
         match (log.read_entry(height.saturating_sub(1))?, log.read_entry(height)?) {
             // The restore chose this commit index too.
-            (Some(previous), Some(last)) if is_restore_entry(&last, &previous) => {
+            (Some(previous), Some(last))
+                if has_epoch_boundary(previous.term, last.term) && !last.payload.is_empty() =>
+            {
                 (log.end, log.committed_height) = ((&previous).into(), 0);
             }
             (_, last) => log.end = last.as_ref().map(LogPosition::from).unwrap_or_default(),
@@ -165,7 +164,7 @@ impl SurvivingLog {
                         None => {}
                     }
                 }
-                if !is_restored_between(shared.term, entry.term) {
+                if !has_epoch_boundary(shared.term, entry.term) {
                     elected_end = backup_end;
                 }
             }
@@ -232,34 +231,6 @@ impl SurvivingLog {
             self.directory
         );
         Ok(entries)
-    }
-
-    /// Returns the Unix time of the last intact block that has one, or 0.
-    pub fn find_last_time_ms(&self) -> Result<u64> {
-        for height in (1..=self.end.height).rev() {
-            let block = self.read_entry(height)?.and_then(|entry| decode_block(&entry).ok());
-            if let Some(block) = block.filter(|block| block.time_ms > 0) {
-                return Ok(get_unix_ms(block.time_ms));
-            }
-        }
-        Ok(0)
-    }
-
-    /// Returns whether the log continues the restore whose entry has `restore_term`, or one with a
-    /// later check. The log's last term cannot tell, because an election after a restore skips terms.
-    pub fn follows_restore(&self, restore_term: u64) -> bool {
-        let (mut low, mut high) = (1, self.end.height);
-        let find_term = |height| self.salvage.find_intact_entry(height).map_or(0, |(_, term)| term);
-        // Finds the first intact block that has had as many restores.
-        while low < high {
-            let middle = low.midpoint(high);
-            match is_restored_between(find_term(middle), restore_term) {
-                true => low = middle + 1,
-                false => high = middle,
-            }
-        }
-        restore_term <= self.end.term.min(find_term(low))
-            && !is_restored_between(restore_term, self.end.term)
     }
 
     fn read_entry(&self, height: u64) -> Result<Option<Entry>> {

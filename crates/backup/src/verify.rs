@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use zledger_consensus::Configuration;
 use zledger_replica::decode_block;
 use zledger_state::{Execution, Ledger, OpenHolds};
 use zledger_types::encoding::Format;
@@ -48,8 +47,6 @@ pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
-    /// The height of the last block that changed the voters or the learners, or 0.
-    pub configuration_height: u64,
     /// The height of the last head that one of the backup's checkpoints has, or 0.
     pub checkpointed_height: u64,
     /// The hash of each head from that height on.
@@ -80,15 +77,12 @@ pub(crate) fn execute_backup(
         (Ledger::new(genesis.clone(), region), OpenHolds::with_outcomes());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
     let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
-    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
+    let mut header_hash = genesis.id();
     for entries in archive.read_files() {
         for entry in entries? {
             let Execution { header_hash: hash, checkpoints, signing_point, .. } =
                 ledger.execute(&decode_block(&entry)?, &mut outbox)?;
             header_hash = hash;
-            if Configuration::from_entry(&entry).is_some() {
-                configuration_height = entry.index;
-            }
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {
                 matcher.unmatched.insert(entry.index, hash);
@@ -134,7 +128,6 @@ pub(crate) fn execute_backup(
     Ok(ExecutedBackup {
         verification,
         head_hashes: selected,
-        configuration_height,
         checkpointed_height,
         recent_head_hashes,
         ledger,

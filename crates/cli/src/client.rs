@@ -10,6 +10,7 @@ pub mod iso20022;
 pub mod listings;
 mod output;
 pub mod reconcile;
+pub mod region;
 mod statement;
 pub mod status;
 pub mod supply;

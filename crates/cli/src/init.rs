@@ -39,7 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!(
             "warning: with {replica_count} replica(s), region {name} tolerates no dead replica \
              after a power cut. It then stays down until that replica returns, or an operator \
-             attests the disks of a majority."
+             runs `zledger region recover`."
         );
     }
     writeln!(

@@ -70,6 +70,8 @@ enum Command {
     Admin(client::admin::Arguments),
     /// Create, verify and restore backups
     Backup(client::backup::Arguments),
+    /// Recover a region that has lost its quorum
+    Region(client::region::Arguments),
     /// Verify proofs and receipts, watch the chains, and export and replay the history
     Audit(audit::Arguments),
     /// Run a local cluster and inject faults into it
@@ -136,6 +138,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Admin(arguments) => client::admin::run(arguments),
         Command::Backup(arguments) => client::backup::run(arguments),
+        Command::Region(arguments) => client::region::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),

@@ -1,4 +1,4 @@
-//! `zledger server`: runs, checks, formats or attests one replica.
+//! `zledger server`: runs, checks or formats one replica.
 
 mod logger;
 
@@ -26,15 +26,11 @@ pub struct Arguments {
     /// Format the empty data directory and exit
     #[arg(long, value_enum)]
     format: Option<Purpose>,
-    /// Tell the running replica that its disk holds all that it ever acknowledged, and exit. REASON
-    /// is recorded in the chain. A false statement can lose acknowledged transfers
-    #[arg(long, value_name = "REASON", conflicts_with = "format")]
-    attest_disk: Option<String>,
     /// Check the configuration, keys, certificates, file modes and archive, and exit
-    #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
+    #[arg(long, conflicts_with = "format")]
     check: bool,
     /// Allow the replica to start again after its disk failed a write or a sync, and exit
-    #[arg(long, conflicts_with_all = ["format", "attest_disk", "check"])]
+    #[arg(long, conflicts_with_all = ["format", "check"])]
     clear_disk_failure: bool,
     /// The format of the log on standard error. ZLEDGER_LOG sets its level
     #[arg(long, value_enum, default_value = "text")]
@@ -51,9 +47,6 @@ enum Purpose {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = ServerConfig::load(&arguments.config)?;
-    if let Some(reason) = arguments.attest_disk {
-        return zledger_server::attest_disk(&config, &reason);
-    }
     if arguments.clear_disk_failure {
         return zledger_server::clear_disk_failure(&config);
     }

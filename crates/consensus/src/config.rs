@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{HardState, MemberMask, Watermark};
+use crate::{Epoch, HardState, LogPosition, MemberMask, Watermark};
 
 /// The largest number of voters.
 pub const MAX_MEMBER_COUNT: u8 = 9;
@@ -29,6 +29,8 @@ pub struct Config {
     pub seed: u64,
     /// Enables safe rejoin. `None` asserts that storage never rolls back.
     pub rejoin: Option<RejoinConfig>,
+    /// The stored epoch.
+    pub epoch: Epoch,
 }
 
 /// What a member knows at its start about the age of its disk.
@@ -43,22 +45,13 @@ pub struct RejoinConfig {
     /// The last voters that the caller recorded outside the data directory.
     pub recorded_voters: Option<RecordedVoters>,
     /// The last committed entry that the caller recorded outside the data directory.
-    pub recorded_commit: Option<RecordedCommit>,
+    ///
+    /// A disk that ends before it was rolled back. The member still votes as an unverified one, but
+    /// only for a candidate whose log reaches the entry. Counting it as behind would stop groups that
+    /// resume without a loss when the rollback is undetected.
+    pub recorded_commit: Option<LogPosition>,
     /// Why the data directory was formatted.
     pub disk: DiskOrigin,
-}
-
-/// An entry that was committed, and durable on this member.
-///
-/// A disk that ends before it was rolled back. The member still votes as an unverified one, as it
-/// would without the record, but only for a candidate whose log reaches the entry. Counting it as
-/// behind would stop groups that resume without a loss when the rollback is undetected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RecordedCommit {
-    /// Term of the entry.
-    pub term: u64,
-    /// Index of the entry.
-    pub index: u64,
 }
 
 /// The voters of a committed configuration.

@@ -4,15 +4,14 @@
 //! until they are durable locally and holds every follower message behind the pending write.
 
 mod election;
+mod epoch;
 mod follower;
-mod fork;
 mod leader;
 mod membership;
 mod peer_liveness;
 mod persistence;
 mod read;
 mod recovery_quorum;
-mod restore_conflict;
 mod silence;
 mod translation;
 mod voter_wait;
@@ -24,7 +23,6 @@ use raft::{Raft, RaftState, StateRole, eraftpb};
 
 use self::election::{Election, FailoverCause};
 use self::follower::FollowerState;
-use self::fork::ReportedCommits;
 use self::leader::{CatchUpLimit, Leadership};
 use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
@@ -122,7 +120,7 @@ impl<L: LogSource> Consensus<L> {
         };
         consensus.apply_active_configuration();
         consensus.handle_announcement(consensus.config.member, consensus.raft.term);
-        if consensus.is_only_voter() {
+        if consensus.is_only_voter() && !consensus.is_sealed() {
             consensus.start_campaign();
         }
         Ok(consensus)
@@ -130,19 +128,17 @@ impl<L: LogSource> Consensus<L> {
 
     /// Advances logical time by one tick.
     pub fn tick(&mut self) {
+        if self.is_sealed() {
+            return;
+        }
         self.tick_count += 1;
         self.refill_catch_up_budget();
-        // A leader may replace the end of a backup, which its member has reported as committed.
-        if self.get_leader().is_some() {
-            self.election.reported_commits = ReportedCommits::default();
-        }
         self.detect_silent_leader();
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
-        self.expire_attestation();
         self.tick_peer_liveness();
     }
 
@@ -151,6 +147,7 @@ impl<L: LogSource> Consensus<L> {
     /// The sender may be in a configuration that this member has yet to receive.
     pub fn handle_message(&mut self, from: u8, message: Message) {
         if from == self.config.member
+            || self.is_sealed()
             || !message.is_well_formed()
             // Such a group cannot store the entries with which a recovering member rejoins.
             || (self.config.rejoin.is_none() && message.recovery_state != RecoveryState::Recovered)
@@ -178,8 +175,6 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_data_lost } => {
-                self.report_log_end(from, last.term);
-                self.report_commit(sender, last);
                 if counts_data_lost || self.rejoin.get_recovery_state() != RecoveryState::DataLost {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -199,18 +194,11 @@ impl<L: LogSource> Consensus<L> {
             Body::ReadReply { reader_incarnation, read_id, index } => {
                 self.handle_read_reply(reader_incarnation, read_id, index);
             }
-            Body::Announcement => {
-                self.handle_announcement(from, term);
-                self.report_log_end(from, term);
-            }
-            Body::Attested => self.handle_attestation_notice(term),
-            Body::UncountedAttestation => self.handle_uncounted_attestation(sender),
+            Body::Announcement => self.handle_announcement(from, term),
             Body::RecoveryConsent { voter_count } => self.record_consent(sender, voter_count),
-            Body::LogEnd(end) => self.handle_log_end(sender, end, term),
-            Body::Committed(position) => {
-                self.record_reported_commit(sender, position);
-                self.handle_committed_configuration(position);
-            }
+            Body::Committed(position) => self.handle_committed_configuration(position),
+            Body::Attested => self.election.exclude_voter(sender),
+            Body::LogEnd(_) | Body::UncountedAttestation => {}
         }
     }
 
@@ -236,15 +224,6 @@ impl<L: LogSource> Consensus<L> {
     /// bounds the number of uncommitted proposals.
     pub fn propose(&mut self, payload: Bytes) -> Option<u64> {
         self.leadership.is_some().then(|| self.append_entry(Bytes::new(), payload))
-    }
-
-    /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is recovered at once, but a restart undoes that until it has seen a leader commit. A
-    /// leader that it has not voted for since then counts it only after its rejoin, and steps down if
-    /// that cannot commit. A false statement can lose committed entries.
-    pub fn attest_disk(&mut self) {
-        self.rejoin.mark_attested();
-        self.handle_attestation_notice(self.raft.term);
     }
 
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
@@ -324,13 +303,8 @@ impl<L: LogSource> Consensus<L> {
         self.rejoin.get_recovery_state()
     }
 
-    /// Returns whether this member is proven, and not only by an attestation that a restart undoes.
-    pub fn has_lasting_proof(&self) -> bool {
-        self.rejoin.has_lasting_proof()
-    }
-
     /// Returns an index at which this member and a leader have committed different entries, which
-    /// takes a restore, or more rollbacks than the group tolerates. The member neither replaces nor acknowledges
+    /// takes a recovery with a loss, or more rollbacks than the group tolerates. The member neither replaces nor acknowledges
     /// such an entry. The caller must stop it, and keep its log.
     pub fn get_conflict_index(&self) -> Option<u64> {
         self.conflict_index
@@ -338,6 +312,11 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leader(&self) -> Option<u8> {
         convert_from_id(self.raft.leader_id)
+    }
+
+    /// The term is 0 after the end of the log.
+    fn get_position(&self, index: u64) -> Position {
+        Position { index, term: self.raft.raft_log.term(index).unwrap_or(0) }
     }
 
     /// Runs `operation` on raft-rs, aligns the driver's state with the result, and queues the
@@ -383,29 +362,15 @@ impl<L: LogSource> Consensus<L> {
         let mut messages = Vec::new();
         for Outgoing { recipient, term, body } in self.send_queue.take_ready() {
             // A message of an earlier term must not carry the recovery state gained in a later one.
-            if term < self.raft.term {
+            if term < self.raft.term || self.is_sealed() {
                 continue;
             }
             let recovery_state = match body {
-                Body::AppendAccepted { .. }
-                | Body::AppendRejected { .. }
-                | Body::HeartbeatReply { .. }
-                | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
                 Body::Announcement if self.rejoin.is_awaiting_creation(term) => {
                     RecoveryState::Unverified
                 }
                 _ => self.rejoin.get_recovery_state(),
             };
-            // The notice is added with the recovery state, because an attestation can follow the request.
-            if let Body::VoteReply { is_pre_vote, is_granted: true, .. } = body
-                && self.election.is_attested
-            {
-                let body = Body::Attested;
-                messages.push((recipient, Message { term, incarnation, recovery_state, body }));
-                if !is_pre_vote {
-                    self.rejoin.record_vote(term, recipient);
-                }
-            }
             messages.push((recipient, Message { term, incarnation, recovery_state, body }));
         }
         messages
@@ -420,10 +385,11 @@ fn create_raft<L: LogSource>(
     let Recovered { hard_state, last_index, applied_index } = *recovered;
     let last_term = if last_index == 0 { 0 } else { log.get_term(last_index)? };
     // A torn write may have kept its entries and lost its hard state. It was never acknowledged.
-    let vote = hard_state.vote.filter(|_| hard_state.term >= last_term);
+    let term = hard_state.term.max(last_term).max(config.epoch.start.id);
+    let vote = hard_state.vote.filter(|_| hard_state.term == term);
     let state = RaftState::new(
         eraftpb::HardState {
-            term: hard_state.term.max(last_term),
+            term,
             vote: vote.map_or(raft::INVALID_ID, convert_to_id),
             commit: hard_state.commit_index.max(applied_index),
             ..Default::default()

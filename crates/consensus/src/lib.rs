@@ -21,27 +21,29 @@
 mod config;
 mod configuration;
 mod driver;
+mod epoch;
 mod log;
 mod message;
 mod output;
 mod quorum;
 mod rejoin;
-mod restore;
 mod resumption;
 mod send_queue;
 mod store;
 mod writes;
 
 pub use config::{
-    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedCommit, RecordedVoters, Recovered,
-    RejoinConfig,
+    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedVoters, Recovered, RejoinConfig,
 };
 pub use configuration::{Configuration, MemberMask};
 pub use driver::{Consensus, RecoveryQuorum};
-pub use log::{Entry, HardState, LogSource};
+pub use epoch::{
+    BaseSelection, Epoch, EpochStart, LogReport, MAX_EPOCH_NUMBER, create_epoch_id,
+    get_epoch_number, has_epoch_boundary, select_base,
+};
+pub use log::{Entry, HardState, LogPosition, LogSource};
 pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, RecoveryState, Tally};
 pub use rejoin::{RejoinWait, Watermark};
-pub use restore::{TERMS_PER_RESTORE, is_restored_between};
 pub use resumption::Resumption;

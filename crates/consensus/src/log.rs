@@ -18,6 +18,17 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
+/// Identifies an entry. Positions are ordered as the ends of logs are in an election.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    /// Term of the entry.
+    pub term: u64,
+    /// Index of the entry.
+    pub index: u64,
+}
+
 /// The election state that must be durable before a message depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, RecoveryState};
+use crate::{Entry, LogPosition, RecoveryState};
 
 /// Terms and indexes above this are malformed, which rules out arithmetic overflow.
 const MAX_COUNTER: u64 = 1 << 62;
@@ -71,14 +71,13 @@ pub(crate) enum Body {
     },
     /// Reports the recovery state of a member that knows no leader, for the status of the others.
     Announcement,
-    /// The entry at this position is committed. Release 0.2 ignores all but a configuration entry.
+    /// The entry at this position is committed. It matters only if it is a configuration entry.
     Committed(Position),
-    /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
-    /// request or an announcement in a group that was restored, also if the sender cannot vote.
+    /// Only release 0.3 sends it, to a restored member.
     LogEnd(Position),
-    /// Precedes a granted vote or pre-vote if the sender may be proven only by an attestation.
+    /// Only release 0.3 sends it, before a vote or pre-vote that rests on an operator's attestation.
     Attested,
-    /// Follows a heartbeat reply if the sender has an attestation that this leader may not count.
+    /// Only release 0.3 sends it, after a heartbeat reply of an attested member.
     UncountedAttestation,
     /// Precedes the reply to a pre-vote if the sender counts toward a recovery quorum of this size.
     RecoveryConsent {
@@ -163,14 +162,9 @@ impl Message {
         }
     }
 
-    /// Returns whether the message reports the end of a log, which releases 0.1 and 0.2 cannot decode.
-    pub fn is_log_end(&self) -> bool {
-        matches!(self.body, Body::LogEnd(_))
-    }
-
-    /// Returns whether the message reports an attestation, which releases 0.1 and 0.2 cannot decode.
-    pub fn is_attestation_notice(&self) -> bool {
-        matches!(self.body, Body::Attested | Body::UncountedAttestation)
+    /// Returns whether only release 0.3 sends such a message.
+    pub fn is_from_release_0_3(&self) -> bool {
+        matches!(self.body, Body::LogEnd(_) | Body::Attested | Body::UncountedAttestation)
     }
 
     /// Returns whether the message consents to a recovery quorum, which release 0.3 cannot decode.
@@ -221,7 +215,6 @@ impl Message {
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_body_valid = match &self.body {
             Body::Announcement => return true,
-            Body::LogEnd(end) => return end.is_valid(self.term) && self.term < MAX_COUNTER,
             Body::Append { previous, entries, .. } => {
                 previous.is_valid(self.term) && are_consecutive(*previous, entries, self.term)
             }
@@ -233,6 +226,12 @@ impl Message {
         };
         // raft-rs treats a message of term 0 as a local one.
         is_body_valid && (1..MAX_COUNTER).contains(&self.term)
+    }
+}
+
+impl From<Position> for LogPosition {
+    fn from(Position { index, term }: Position) -> Self {
+        Self { term, index }
     }
 }
 

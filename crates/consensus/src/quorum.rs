@@ -19,8 +19,7 @@ pub enum RecoveryState {
     DataLost,
     /// The disk is probably current, but there is no watermark to prove it, as after a power cut.
     Unverified,
-    /// The disk matches its watermark, the member has rejoined, or an operator has attested the
-    /// disk.
+    /// The disk matches its watermark, the member has rejoined, or it has started an epoch.
     #[serde(rename = "Proven")]
     Recovered,
 }

@@ -17,9 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Position;
 use crate::{
-    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, RecordedCommit, Recovered,
+    Config, DiskOrigin, Entry, HardState, LogPosition, LogSource, MemberMask, Recovered,
     RecoveryState, RejoinConfig, Tally,
 };
+
+const RECOVERY_STEP: &str = "`zledger region recover` (docs/operators/recovery.md)";
 
 const WATERMARK_VERSION: u8 = 1;
 
@@ -64,8 +66,6 @@ pub enum RejoinWait {
     Members {
         /// This member and those that it heard from recently.
         reachable: Tally,
-        /// How many more members must be attested.
-        missing_count: u8,
     },
     /// There is no recovered quorum, so an election needs every voter.
     Voters {
@@ -73,31 +73,17 @@ pub enum RejoinWait {
         reachable: Tally,
         /// The voters that this member has not heard from recently.
         unreachable: MemberMask,
-        /// How many more recovered members would make them unnecessary.
-        attestation_count: u8,
+        /// The size of the recovery quorum to which this member consents.
+        recovery_quorum: Option<u8>,
     },
-    /// This member's log is restored, so an election without a recovered quorum needs every learner too.
-    Learners {
-        /// The learners that have not reported the end of their logs.
-        learners: MemberMask,
-        /// The voters that this member has not heard from recently.
-        voters: MemberMask,
-        /// How many more recovered members would make them all unnecessary.
-        attestation_count: u8,
-    },
+    /// The member is sealed for the epoch with this number.
+    EpochStart(u64),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member's log ends before the recorded member set at this index, which a leader must have.
     RecordedSet(u64),
     /// The member's log ends before the recorded commit at this index, which a leader must have.
     RecordedCommit(u64),
-    /// A restored log lacks the entries that an unrestored one has from this index on. One of the
-    /// two is this member's.
-    Restore(u64),
-    /// This member's log is restored, and these running members have not reported the end of theirs.
-    LogEnds(MemberMask),
-    /// These running members have committed entries that contradict this member's log.
-    Fork(MemberMask),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
         /// The last index that is durable on this member.
@@ -115,35 +101,31 @@ pub enum RejoinWait {
 impl fmt::Display for RejoinWait {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Members { reachable, missing_count } => write!(
+            Self::Members { reachable } => write!(
                 formatter,
-                "waiting for {missing_count} more member(s) to be attested; reachable: {reachable}"
+                "too many disks are behind for a quorum; waiting for {RECOVERY_STEP}; reachable: \
+                 {reachable}"
             ),
-            Self::Voters { reachable, unreachable, attestation_count } => write!(
-                formatter,
-                "no proven quorum; waiting for voters {:?}, which may have newer logs, to start, or \
-                 for {attestation_count} more current disk(s) to be attested \
-                 (docs/operators/disk-faults.md, Resuming after a power loss); \
-                 reachable: {reachable}",
-                Vec::from_iter(unreachable.iter())
-            ),
-            Self::Learners { learners, voters, attestation_count } => {
-                write!(formatter, "waiting for learners {:?}", Vec::from_iter(learners.iter()))?;
-                if voters.count_members() > 0 {
-                    write!(formatter, " and voters {:?}", Vec::from_iter(voters.iter()))?;
-                }
+            Self::Voters { reachable, unreachable, recovery_quorum } => {
+                let voters = Vec::from_iter(unreachable.iter());
                 write!(
                     formatter,
-                    ", which may have blocks that the restored log lacks, to start; to give up those \
-                     blocks instead, attest {attestation_count} more restored voter(s) \
-                     (docs/operators/recovery.md, Restoring a region)"
-                )
+                    "no proven quorum; waiting for voters {voters:?}, which may have newer logs, to \
+                     start, "
+                )?;
+                if let Some(voter_count) = recovery_quorum {
+                    write!(formatter, "for a recovery quorum of {voter_count}, ")?;
+                }
+                write!(formatter, "or for {RECOVERY_STEP}; reachable: {reachable}")
             }
+            Self::EpochStart(number) => write!(
+                formatter,
+                "sealed for epoch {number}; if its recovery was interrupted, repeat {RECOVERY_STEP}"
+            ),
             Self::RecordedSet(index) => write!(
                 formatter,
                 "waiting for a candidate with the member set of height {index}, which this host has \
-                 recorded; if every disk is older, see docs/operators/recovery.md, Restoring a \
-                 region"
+                 recorded, or for {RECOVERY_STEP}"
             ),
             Self::RecordedCommit(index) => write!(
                 formatter,
@@ -152,26 +134,6 @@ impl fmt::Display for RejoinWait {
                  detection)"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
-            Self::Restore(index) => write!(
-                formatter,
-                "only some members were restored from a backup, and it lacks another's entries from \
-                 index {index} on; stop them all, and repeat the restore with every disk"
-            ),
-            Self::LogEnds(members) => write!(
-                formatter,
-                "waiting for the running replicas {:?} to report the end of their logs, which the \
-                 restored one may lack; if one is under repair, quarantined or refused, stop them \
-                 all, and repeat the restore with every disk; if one is down, stop any proxy at \
-                 its peer_address (docs/operators/recovery.md, Restoring a region)",
-                Vec::from_iter(members.iter())
-            ),
-            Self::Fork(members) => write!(
-                formatter,
-                "replicas {:?} have committed other blocks than this one, so a restore or an \
-                 attestation gave up one side; stop the replicas of that side, and attest a majority \
-                 of the others (docs/operators/recovery.md, Restoring a region)",
-                Vec::from_iter(members.iter())
-            ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
                 formatter,
                 "catching up: at index {durable_index}, leader committed {leader_commit_index}"
@@ -195,20 +157,11 @@ fn encode_record(member: u8, incarnation: u64) -> [u8; 9] {
     record
 }
 
-/// An attestation that neither a leader's commit nor a rejoin entry has confirmed yet.
-#[derive(Default)]
-struct Attestation {
-    /// The term and the candidate of the last vote that this member sent as attested.
-    vote: Option<(u64, u8)>,
-}
-
 /// The identity and trust of this incarnation.
 pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
-    /// The trust without `attestation`. A restart returns to it.
-    lasting_trust: RecoveryState,
-    attestation: Option<Attestation>,
+    recovery_state: RecoveryState,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
@@ -228,8 +181,7 @@ impl Rejoin {
         Ok(Self {
             member: config.member,
             incarnation,
-            lasting_trust: recovery_state,
-            attestation: None,
+            recovery_state,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
             may_be_new_group: config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted),
@@ -243,29 +195,7 @@ impl Rejoin {
     }
 
     pub fn get_recovery_state(&self) -> RecoveryState {
-        if self.attestation.is_some() { RecoveryState::Recovered } else { self.lasting_trust }
-    }
-
-    pub fn get_lasting_trust(&self) -> RecoveryState {
-        self.lasting_trust
-    }
-
-    /// Returns the trust with which `leader` may count this member in `term`. An attestation counts
-    /// only for a leader whose election it took part in. Any other may have been deposed with a vote
-    /// that the disk has forgotten.
-    pub fn get_trust_for_leader(&self, term: u64, leader: u8) -> RecoveryState {
-        let has_voted = self.attestation.as_ref().is_some_and(|it| it.vote == Some((term, leader)));
-        if has_voted || leader == self.member {
-            self.get_recovery_state()
-        } else {
-            self.lasting_trust
-        }
-    }
-
-    pub fn record_vote(&mut self, term: u64, candidate: u8) {
-        if let Some(attestation) = &mut self.attestation {
-            attestation.vote = Some((term, candidate));
-        }
+        self.recovery_state
     }
 
     pub fn get_identity(&self) -> (u64, RecoveryState) {
@@ -276,17 +206,12 @@ impl Rejoin {
         self.get_recovery_state() == RecoveryState::Recovered
     }
 
-    pub fn has_lasting_proof(&self) -> bool {
-        self.lasting_trust == RecoveryState::Recovered
-    }
-
     pub fn get_entry_index(&self) -> Option<u64> {
         self.entry_index
     }
 
     pub fn mark_recovered(&mut self) {
-        self.lasting_trust = RecoveryState::Recovered;
-        self.attestation = None;
+        self.recovery_state = RecoveryState::Recovered;
         self.entry_index = None;
     }
 
@@ -294,9 +219,9 @@ impl Rejoin {
     /// still waits for every voter, and is marked like one after a power cut.
     pub fn mark_group_new(&mut self) {
         if std::mem::take(&mut self.may_be_new_group)
-            && self.lasting_trust == RecoveryState::DataLost
+            && self.recovery_state == RecoveryState::DataLost
         {
-            self.lasting_trust = RecoveryState::Unverified;
+            self.recovery_state = RecoveryState::Unverified;
         }
     }
 
@@ -314,20 +239,9 @@ impl Rejoin {
             && self.get_recovery_state() == RecoveryState::DataLost
     }
 
-    pub fn mark_attested(&mut self) {
-        self.attestation.get_or_insert_default();
-    }
-
-    /// Takes an unverified disk to be behind, since another has entries that it lacks.
-    pub fn mark_behind(&mut self) {
-        if self.get_recovery_state() == RecoveryState::Unverified {
-            self.lasting_trust = RecoveryState::DataLost;
-        }
-    }
-
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.
     pub fn scan_entries(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first().filter(|_| !self.has_lasting_proof()) else { return };
+        let Some(first) = entries.first().filter(|_| !self.is_recovered()) else { return };
         let record = encode_record(self.member, self.incarnation);
         let is_admission = |entry: &&Entry| match entry.context.split_first() {
             Some((&REJOIN_ENTRY_VERSION, records)) => records.as_chunks().0.contains(&record),
@@ -349,7 +263,7 @@ impl Rejoin {
         if self.may_be_new_group && term == 0 {
             return None;
         }
-        let recovery_state = self.lasting_trust;
+        let recovery_state = self.recovery_state;
         let watermark = Watermark { version: WATERMARK_VERSION, recovery_state, term, vote, last };
         (self.is_enabled && self.emitted_watermark.replace(watermark) != Some(watermark))
             .then_some(watermark)
@@ -381,6 +295,6 @@ fn assess_disk(
         };
     let index = recovered.last_index;
     let term = if index == 0 { 0 } else { log.get_term(index)? };
-    let is_older_copy = config.recorded_commit > Some(RecordedCommit { term, index });
+    let is_older_copy = config.recorded_commit > Some(LogPosition { term, index });
     Ok(if is_older_copy { recovery_state.min(RecoveryState::Unverified) } else { recovery_state })
 }

@@ -1,13 +1,13 @@
 //! The tests of the target `group`, in the mode of the global group.
 
-#[path = "group/attestation.rs"]
-mod attestation;
 #[path = "group/checker.rs"]
 mod checker;
 #[path = "group/cluster.rs"]
 mod cluster;
 #[path = "group/disk.rs"]
 mod disk;
+#[path = "group/epochs.rs"]
+mod epochs;
 #[path = "group/failover.rs"]
 mod failover;
 #[path = "group/malformed.rs"]
@@ -24,8 +24,6 @@ mod recorded_commit;
 mod rejoin;
 #[path = "group/replication.rs"]
 mod replication;
-#[path = "group/restore.rs"]
-mod restore;
 #[path = "group/slow_disks.rs"]
 mod slow_disks;
 #[path = "group/voter_wait.rs"]

@@ -411,11 +411,15 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Returns whether each region that is not stopped has proven that a head of this gateway
-    /// extends all heads that it knew of this region.
+    /// extends all heads that it knew of this region. From version 4 on it must also have committed
+    /// a record of one, because its gateway may be deposed. Release 0.3 reports no record.
     pub fn is_head_accepted_by_peers(&self) -> bool {
-        let mut peers = self.peers.keys();
-        peers
-            .all(|&peer| self.acceptance.is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
+        let needs_record = self.view.administration.protocol_version >= ProtocolVersion::V4;
+        let is_accepted_by = |peer| {
+            self.acceptance.is_accepted_by(peer)
+                && (!needs_record || self.acceptance.is_recorded_by(peer))
+        };
+        self.peers.keys().all(|&peer| is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
     }
 
     /// Returns the figures for the pacer.

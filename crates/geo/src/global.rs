@@ -117,6 +117,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             cache_bytes: CACHE_BYTES,
             seed,
             rejoin: None,
+            epoch: Default::default(),
         };
         let GlobalState { term, vote, write_count, ref uncommitted, base, .. } = view.global;
         let commit_index = view.global.get_checkpoint_number();

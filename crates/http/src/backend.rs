@@ -170,6 +170,11 @@ pub trait Backend: Send + Sync + 'static {
     /// counts from 1.
     fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>>;
 
+    /// Runs the encoded `step` of a recovery, and returns the encoded report of this replica.
+    fn run_recovery_step(&self, _step: Vec<u8>) -> impl Reply<Vec<u8>> {
+        async { Err(ServiceError::Unsupported("the backend has no log to recover".to_owned())) }
+    }
+
     /// Reads, linearizably, the highest head of each other region that this region has recorded.
     fn read_recorded_heads(&self) -> impl Reply<Cut>;
 

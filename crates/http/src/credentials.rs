@@ -31,6 +31,8 @@ const COMMAND_ROUTE: &str = "/v1/admin/commands";
 /// A replica gets no chain in which to find the operator's credential until its key is listed. It
 /// only states its public key there, which takes effect through a recorded operator's command.
 const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
+/// A replica without a leader may not have executed the operator's record. Its host can name it.
+const RECOVERY_ROUTE: &str = "/v1/admin/recovery";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How one request is checked.
@@ -98,8 +100,10 @@ impl<B: Backend> CredentialCheck<B> {
     }
 
     pub fn select_rule(&self, route: &str, method: &Method) -> RouteRule {
-        let is_open_to_operators =
-            route == COMMAND_ROUTE || (route == ENROLLMENT_ROUTE && self.may_be_unlisted());
+        let is_open_to_operators = route == COMMAND_ROUTE
+            || (route == ENROLLMENT_ROUTE && self.may_be_unlisted())
+            || (route == RECOVERY_ROUTE
+                && self.backend.is_recovery_operator(self.identity.credential));
         let may_be_unrecorded = (is_open_to_operators
             && self.identity.principal == Principal::Operator)
             || OPEN_ROUTES.contains(&route)

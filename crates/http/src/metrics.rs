@@ -30,6 +30,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("leader", "1 if the replica leads", |status| Some((status.role == ReplicaRole::Leader).into())),
     ("listing_enforced", "1 if only listed credentials and replicas work", |status| Some(status.is_listing_enforced.into())),
     ("quorum_size", "Replicas that the region needs to commit", |status| Some(status.quorum_size.into())),
+    ("epoch", "Recoveries of the region", |status| Some(status.epoch as f64)),
     ("term", "Regional consensus term", |status| Some(status.term as f64)),
     ("height", "Last applied block", |status| Some(status.height as f64)),
     ("head_age_seconds", "Age of the last applied seal", |status| status.head_age_ms.map(convert_ms)),

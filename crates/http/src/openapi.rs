@@ -13,7 +13,7 @@ use zledger_api as api;
 
 use crate::routes::{
     accounts, admin, audit, backup, cancellations, checkpoints, credentials, directory, feed,
-    flows, iso20022, listings, members, monitoring, readmission, reconciliation, returns,
+    flows, iso20022, listings, members, monitoring, readmission, reconciliation, recovery, returns,
     statements, supply, supply_records, transfers,
 };
 
@@ -75,6 +75,7 @@ use crate::routes::{
         backup::list_recorded_heads,
         readmission::read_channel_evidence,
         readmission::get_readmissions,
+        recovery::run_recovery_step,
         credentials::list_credentials,
         members::get_member_sets,
         members::enroll_key,

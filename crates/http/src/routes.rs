@@ -16,6 +16,7 @@ pub(crate) mod members;
 pub(crate) mod monitoring;
 pub(crate) mod readmission;
 pub(crate) mod reconciliation;
+pub(crate) mod recovery;
 pub(crate) mod returns;
 pub(crate) mod statements;
 pub(crate) mod supply;
@@ -135,6 +136,7 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .add_get("/v1/admin/recorded-heads", Read, backup::list_recorded_heads)
         .add_get("/v1/admin/channel-evidence", LargeRead, readmission::read_channel_evidence)
         .add_get("/v1/admin/readmissions", Read, readmission::get_readmissions)
+        .add_post("/v1/admin/recovery", Batch, recovery::run_recovery_step)
         .add_get("/v1/admin/settings", Read, admin::get_settings)
         .add_get("/v1/member-sets", Read, members::get_member_sets)
         .add_post("/v1/admin/enrollments", Single, members::enroll_key)

@@ -90,7 +90,6 @@ impl Executor {
         let block = decode_block(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             self.ledger.execute(&block, &mut self.outbox)?;
-        self.clear_recorded_attestation(&block)?;
         self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
         let changes_settings = self.ledger.administration().changed_height == entry.index;
         let concerns_gateway = !block.commands.is_empty() || changes_settings;
@@ -219,19 +218,6 @@ impl Executor {
                 ports.send(StateRootInput::Record(certified.clone()));
             }
         }
-    }
-
-    fn clear_recorded_attestation(&self, block: &Block) -> io::Result<()> {
-        for command in &block.commands {
-            if let Command::Control(Control::RecordAttestation(recorded)) = command {
-                self.context.health.update_identity(|identity| {
-                    identity
-                        .unrecorded_attestation
-                        .take_if(|attestation| *attestation == **recorded);
-                })?;
-            }
-        }
-        Ok(())
     }
 
     fn publish_signing_point(

@@ -9,13 +9,14 @@ use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use zledger_consensus::DiskOrigin;
+use zledger_consensus::{DiskOrigin, Epoch};
 use zledger_storage::{Disk, Log, is_damage, is_read_error};
 use zledger_types::service::StorageStatus;
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer};
+use zledger_types::{ProtocolVersion, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
+use crate::epoch::EpochRecord;
 use crate::hint_file::{load_hint, replace_hint};
 use crate::host_record::HostRecord;
 use crate::identity::Identity;
@@ -79,10 +80,7 @@ pub struct Health {
     /// Whether the device failed to read the identity. `identity` is then a stand-in for a lost
     /// one, and nothing is written.
     is_identity_unreadable: AtomicBool,
-    /// Whether the replica waits for a successful read of its identity or of its log's end.
-    pub(crate) is_waiting_for_read: AtomicBool,
-    /// Whether an operator has ended that wait.
-    pub(crate) must_give_up_read: AtomicBool,
+    epoch_record: Mutex<Option<Arc<EpochRecord>>>,
     /// Serializes the writes of `identity`.
     store_lock: Mutex<()>,
     /// The kind and the message of the first failure that ends this incarnation.
@@ -127,8 +125,7 @@ impl Health {
             identity: Mutex::new(stored.map_or_else(|| create_lost_identity(config), Ok)?),
             host_record: HostRecord::load(config.key_directory.clone(), &config.signer),
             is_identity_unreadable: read_error.is_some().into(),
-            is_waiting_for_read: false.into(),
-            must_give_up_read: false.into(),
+            epoch_record: Mutex::new(EpochRecord::load(disk).map(Arc::new)),
             store_lock: Mutex::default(),
             is_stopping: false.into(),
             failure: OnceLock::new(),
@@ -233,8 +230,28 @@ impl Health {
         self.identity.lock().clone()
     }
 
-    pub(crate) fn get_unrecorded_attestation(&self) -> Option<DiskAttestation> {
-        self.identity.lock().unrecorded_attestation.clone()
+    /// Without the identity, the record shows the epoch. Without the record, the replica is sealed.
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        let start = self.get_epoch_record().map(|record| record.start).unwrap_or_default();
+        let id = self.identity.lock().epoch_id;
+        Epoch { id: if id == 0 { start.id } else { id }, start }
+    }
+
+    pub(crate) fn get_epoch_record(&self) -> Option<Arc<EpochRecord>> {
+        self.epoch_record.lock().clone()
+    }
+
+    /// An earlier release would ignore `id`, so it also refuses the directory from then on.
+    pub(crate) fn store_epoch_id(&self, id: u64) -> io::Result<()> {
+        self.update_identity(|identity| {
+            (identity.epoch_id, identity.version) = (id, identity.version.max(ProtocolVersion::V4));
+        })
+    }
+
+    pub(crate) fn store_epoch_record(&self, record: EpochRecord) -> io::Result<()> {
+        record.store(&*self.disk)?;
+        *self.epoch_record.lock() = Some(Arc::new(record));
+        Ok(())
     }
 
     /// Applies `change` to the identity, and stores it if it differs.

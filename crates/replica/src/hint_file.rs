@@ -7,7 +7,7 @@ use zledger_merkle::hash_leaf;
 use zledger_storage::{Disk, File, open_for_overwrite};
 
 /// Exceeds the hash and the largest contents.
-const MAX_FILE_BYTES: u64 = 4096;
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// Returns the contents of the file `name`, if it is intact.
 pub(crate) fn load_hint(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {

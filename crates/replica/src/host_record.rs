@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use zledger_consensus::LogSource;
 use zledger_storage::Disk;
 use zledger_types::Signer;
@@ -76,7 +77,7 @@ fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
 
 /// An entry that was committed and durable on this host. The order is that of a cluster's history,
 /// in which a restored region continues in later terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommittedEntry {
     /// The time of the cluster's first block that has one, which identifies the cluster.
     /// It is 0 until such a block is committed.

@@ -39,12 +39,16 @@ pub(crate) struct Identity {
     pub damage_count: u64,
     pub last_damage: Option<String>,
     pub quarantine: Option<Quarantine>,
-    /// An attestation that took effect and is not yet in the chain.
-    pub unrecorded_attestation: Option<DiskAttestation>,
+    /// Only release 0.3 and earlier use it.
+    unrecorded_attestation: Option<DiskAttestation>,
     /// The highest version of an entry that was written to the log. It is stored as the encoding's
     /// version, so that an older release refuses the directory before it reads anything else.
     #[serde(skip)]
     pub version: ProtocolVersion,
+    /// See [`Epoch::id`](zledger_consensus::Epoch::id). Version 1 lacks it, so it is stored in the 8
+    /// bytes after the encoding.
+    #[serde(skip)]
+    pub epoch_id: u64,
 }
 
 impl Format for Identity {
@@ -100,6 +104,7 @@ impl Identity {
             quarantine: None,
             unrecorded_attestation: None,
             version: ProtocolVersion::V1,
+            epoch_id: 0,
         }
     }
 
@@ -139,7 +144,7 @@ impl Identity {
             damage_count,
             last_damage,
             quarantine: self.quarantine.or(other.quarantine),
-            unrecorded_attestation: self.unrecorded_attestation.or(other.unrecorded_attestation),
+            epoch_id: self.epoch_id.max(other.epoch_id),
             version: self.version.max(other.version),
             ..self
         }
@@ -171,6 +176,7 @@ impl Identity {
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         let encoding = self.encode();
         let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
+        bytes.extend(self.epoch_id.to_le_bytes());
         assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
         bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
         let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
@@ -207,7 +213,12 @@ fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
     let decode = |encoding| {
         let version = ProtocolVersion::of_encoding(encoding);
-        Identity::decode(encoding).map(|identity| Identity { version, ..identity })
+        let epoch_bytes = body.get(2 + length..).and_then(<[u8]>::first_chunk);
+        Identity::decode(encoding).map(|identity| Identity {
+            epoch_id: epoch_bytes.map_or(0, |bytes| u64::from_le_bytes(*bytes)),
+            version,
+            ..identity
+        })
     };
     // An intact copy of another format version is not damage, and must not be replaced.
     encoding.map(decode).transpose().map_err(io::Error::other)

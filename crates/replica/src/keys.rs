@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use zledger_types::{
-    Endpoints, Enrollment, Hash, LATEST_HEIGHT, MemberSet, Membership, PublicKey, ReplicaSignature,
-    Signer, SigningKey,
+    Endpoints, Enrollment, LATEST_HEIGHT, MemberSet, Membership, PublicKey, Signer, SigningKey,
 };
 
 /// The host's storage for private keys. It is outside the data directory, which is copied to
@@ -60,8 +59,8 @@ impl SigningKeys {
             .find_map(|height| self.find_in_set(membership.get_signing_set(height)))
     }
 
-    pub fn has_signed(&self, digest: Hash, signature: &ReplicaSignature) -> bool {
-        self.signers.read().iter().any(|signer| signer.sign(digest) == *signature)
+    pub fn list_public_keys(&self) -> Vec<PublicKey> {
+        self.signers.read().iter().map(|signer| PublicKey::from(&signer.key)).collect()
     }
 
     /// Enrolls the newest key, after storing another one if a set already lists it.

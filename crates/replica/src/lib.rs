@@ -25,6 +25,7 @@ mod commit_record;
 mod consensus_actor;
 mod context;
 mod dispatch;
+pub mod epoch;
 mod executor;
 mod fair_queue;
 mod gateway_actor;
@@ -88,13 +89,10 @@ pub use message::PeerMessage;
 pub use mirror_actor::{MirrorActor, MirrorInput};
 pub use read_queue::{ReadClass, ReadJob};
 pub use replica::{Replica, ReplicaConfig};
-pub use restore::{
-    LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,
-    restore_directory,
-};
+pub use restore::{LogPage, create_restore_entry, restore_directory};
 pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use snapshots::SnapshotJob;
 pub use state_root::{SnapshotMessage, StateRootInput};
-pub use zledger_consensus::{DiskOrigin, WriteBatch};
+pub use zledger_consensus::{DiskOrigin, WriteBatch, has_epoch_boundary};

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::{
-    Consensus, DiskOrigin, LogSource, RecordedCommit, RecordedVoters, Recovered, RecoveryState,
+    Consensus, DiskOrigin, Epoch, LogPosition, LogSource, RecordedVoters, Recovered, RecoveryState,
     RejoinConfig,
 };
 use zledger_merkle::hash_leaf;
@@ -199,7 +199,7 @@ fn detect_lost_tail(
     log: &LogReader,
     stored_commit_index: u64,
     health: &Health,
-) -> io::Result<Option<RecordedCommit>> {
+) -> io::Result<Option<LogPosition>> {
     let (last_index, commit_index) = (log.get_last_index(), load_commit_index(&*health.disk));
     let identity = health.get_identity();
     // Such a directory is behind anyway, and the host's record is of the one that it replaced.
@@ -222,7 +222,7 @@ fn detect_lost_tail(
                  record beside the signing key has the committed index {index} of term {term}"
             );
             let is_same_cluster = creation_time_ms.is_none_or(|it| it == entry.creation_time_ms);
-            (cause, is_same_cluster.then_some(RecordedCommit { term, index }))
+            (cause, is_same_cluster.then_some(LogPosition { term, index }))
         }
         _ => return Ok(None),
     };
@@ -241,7 +241,7 @@ fn open_state(
     disk: Arc<dyn Disk>,
     (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
-    recorded_commit: Option<RecordedCommit>,
+    recorded_commit: Option<LogPosition>,
 ) -> io::Result<StoredState> {
     let (snapshot, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
@@ -265,7 +265,7 @@ fn open_state(
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
     let log_loader = LogLoader::new(log.clone());
-    let consensus_config = configure_consensus(config, origin, recorded_commit);
+    let consensus_config = configure_consensus(config, origin, recorded_commit, health.get_epoch());
     let mut consensus = Consensus::new(consensus_config, recovered, log_loader.clone())?;
     consensus.enable_silence_detection();
     Ok(StoredState {
@@ -291,7 +291,8 @@ fn decode_watermark(config: &ReplicaConfig) -> Option<StoredWatermark> {
 fn configure_consensus(
     config: &ReplicaConfig,
     origin: DiskOrigin,
-    recorded_commit: Option<RecordedCommit>,
+    recorded_commit: Option<LogPosition>,
+    epoch: Epoch,
 ) -> zledger_consensus::Config {
     let election_ticks = (config.settings.election_timeout_ms * 1000 / TICK_US).max(6) as u32;
     zledger_consensus::Config {
@@ -303,6 +304,7 @@ fn configure_consensus(
         max_inflight_messages: 64,
         cache_bytes: 32 << 20,
         seed: config.incarnation,
+        epoch,
         rejoin: Some(RejoinConfig {
             incarnation: config.incarnation,
             watermark: decode_watermark(config).map(|watermark| watermark.0),

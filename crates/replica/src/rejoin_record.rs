@@ -28,7 +28,7 @@ pub(crate) fn record_rejoin(context: &Context, durable_index: u64) -> io::Result
             false => keep_retained_log(health)?,
         }
     }
-    // After an attestation, the region may continue from a log that lacks the recorded entry.
+    // After a recovery, the region may continue from a log that lacks the recorded entry.
     if let Some(entry) = health.host_record.get_entry()
         && entry.is_after_log(&history.log, durable_index, cluster_id.get_creation_time_ms())?
     {
@@ -57,12 +57,12 @@ fn keep_retained_log(health: &Health) -> io::Result<()> {
 }
 
 /// Returns whether the log has every committed entry of the retained segments, which may be
-/// unreadable. It must have the last entry that is recorded as committed here, and no restore or
+/// unreadable. It must have the last entry that is recorded as committed here, and no recovery or
 /// election without a proven quorum after that. Only those can lose a committed entry.
 fn supersedes_retained_log(context: &Context, durable_index: u64) -> io::Result<bool> {
     let (health, log) = (&context.health, &context.history.log);
     let Some(entry) = health.host_record.get_entry() else { return Ok(false) };
-    Ok(health.get_unrecorded_attestation().is_none()
+    Ok(log.get_term(durable_index)? >= health.get_epoch().id
         && context.cluster_id.get_creation_time_ms() == Some(entry.creation_time_ms)
         && durable_index >= load_commit_index(&*health.disk).max(entry.index)
         && log.get_term(entry.index)? == entry.term

@@ -14,7 +14,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
@@ -122,7 +121,7 @@ impl RepairActor {
         match message {
             RepairMessage::ClusterRequest(time_ms, gap) => {
                 self.identify_cluster(context)?;
-                if !context.cluster_id.admit_message(from, Some(time_ms)) {
+                if !context.cluster_id.admit_cluster(from, Some(time_ms)) {
                     return Ok(());
                 }
                 self.answer_request(from, gap, context, ports)
@@ -212,13 +211,9 @@ impl RepairActor {
                 (gap, has_read_error)
             }
         };
-        if gap.next_term == 0 && health.must_give_up_read.load(Ordering::Relaxed) {
-            return self.finish_repair(true, context).map(|()| None);
-        }
         if self.gap.as_ref() != Some(&gap) {
             let timeout_ms = context.settings.election_timeout_ms;
             self.read_wait = has_read_error.then(|| ReadWait::new(now_us, timeout_ms));
-            health.is_waiting_for_read.store(gap.next_term == 0, Ordering::Relaxed);
             *context.suspension_reason.lock() = Some(self.describe_wait(&gap));
             self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {

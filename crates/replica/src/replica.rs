@@ -89,7 +89,7 @@ impl<P: Ports> Replica<P> {
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
         let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
         let executed_term = log.get_term(ledger.height())?;
-        let cluster_id = ClusterId::load(&*config.disk);
+        let cluster_id = ClusterId::load(&*config.disk, health.get_epoch().id);
         let (repair, peer_copy) = match suspension {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),

@@ -4,14 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-pub use zledger_consensus::is_restored_between;
 use zledger_consensus::{
-    Configuration, DiskOrigin, Entry, HardState, LogSource, Resumption, TERMS_PER_RESTORE,
+    Configuration, DiskOrigin, Entry, HardState, LogSource, Resumption, has_epoch_boundary,
 };
 use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::view::RegionView;
-use zledger_types::{Block, Command, Control, ProtocolVersion, RegionId, Request, Signer};
+use zledger_types::{Block, ProtocolVersion, Request, Signer};
 
 use crate::consensus_actor::Leadership;
 use crate::identity::Identity;
@@ -29,46 +28,23 @@ impl Format for LogPage {
     }
 }
 
-/// What is restored together with a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RestoreScope {
-    /// Nothing. The replica catches up with its region before it votes or answers.
-    Replica,
-    /// Every other replica of the region, from the same backup. They start as after a power cut.
-    Region,
-}
-
-/// Returns the entry that follows `last`, the end of a backup, in the log of a restored region.
-/// `serial` must differ between two restores from one backup, and be the same on all hosts.
-///
-/// The lost blocks may have sent any hold, so none for `unconfirmed_peers` is cancelled until that
-/// region accepts a new head. They are all other regions, or none below protocol version 4.
-pub fn create_restore_entry(
-    last: &Entry,
-    serial: u32,
-    requests: Vec<Request>,
-    unconfirmed_peers: &[RegionId],
-) -> Entry {
-    let term = (last.term / TERMS_PER_RESTORE + 1) * TERMS_PER_RESTORE + u64::from(serial);
-    let create_command = |&peer| Command::Control(Control::SetHeadConfirmed(peer, false));
-    let commands = unconfirmed_peers.iter().map(create_command).collect();
-    let payload = Block { requests, commands, ..Block::default() }.encode().into();
+/// Returns the entry that follows `last`, the end of a backup, with `requests` of a readmission.
+/// `serial` must differ between two readmissions from one backup. The term stays in the backup's
+/// epoch, and exceeds those of the lost blocks, so a recovery prefers this log to one with those.
+pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -> Entry {
+    let term = last.term + (1 << u32::BITS) + u64::from(serial);
+    let payload = Block { requests, ..Block::default() }.encode().into();
     Entry { index: last.index + 1, term, payload, ..Entry::default() }
-}
-
-/// Returns whether `entry` is one that [`create_restore_entry`] returns for `last`.
-pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
-    entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
 }
 
 /// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
 pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
-    is_restored_between(previous_term, entry.term)
+    has_epoch_boundary(previous_term, entry.term)
         || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
 }
 
 /// Returns the height of the last entry before which the region may have lost blocks: that of a
-/// restore, or of an election without a proven quorum. Returns 0 if a checkpoint in `view` covers
+/// recovery, or of an election without a proven quorum. Returns 0 if a checkpoint in `view` covers
 /// it. `log` must have the entries up to `leadership.start_height`.
 pub(crate) fn find_restore_height(
     log: &impl LogSource,
@@ -99,7 +75,7 @@ pub(crate) fn find_loss_height(
             }
         }
         last_height = first_height - 1;
-        if is_restored_between(log.get_term(last_height)?, log.get_term(first_height)?) {
+        if has_epoch_boundary(log.get_term(last_height)?, log.get_term(first_height)?) {
             return Ok(first_height);
         }
     }
@@ -127,23 +103,18 @@ fn find_term_start(log: &impl LogSource, mut low: u64, mut high: u64) -> io::Res
 }
 
 /// Writes the log `pages`, which are committed up to `commit_index`, to the empty directory `disk`.
-/// For a region they must end with the result of [`create_restore_entry`].
+/// The replica is behind, so it votes only once it has caught up, or in a recovery.
 ///
 /// The identity comes last, so no replica starts from an interrupted restore.
 pub fn restore_directory(
     disk: &Arc<dyn Disk>,
     signer: &Signer,
-    scope: RestoreScope,
     pages: impl Iterator<Item = io::Result<Vec<Entry>>>,
     commit_index: u64,
     index_secret: [u8; 16],
 ) -> io::Result<()> {
     Log::format(disk)?;
     let (mut writer, _) = Log::open(disk.clone(), LogOptions::default())?;
-    let origin = match scope {
-        RestoreScope::Replica => DiskOrigin::RolledBack,
-        RestoreScope::Region => DiskOrigin::Existing,
-    };
     let (mut configuration_index, mut version) = (0, ProtocolVersion::V1);
     for page in pages {
         let entries = page?;
@@ -159,7 +130,7 @@ pub fn restore_directory(
             .append(&HardState { term, vote: None, commit_index, configuration_index }, &entries)?;
         writer.sync()?;
     }
-    let mut identity = Identity::new(signer, origin, index_secret);
+    let mut identity = Identity::new(signer, DiskOrigin::RolledBack, index_secret);
     identity.version = version;
     identity.store(&**disk)
 }

@@ -9,8 +9,8 @@ use rustls::pki_types::CertificateDer;
 use zledger_config::{ListingRecord, ServerConfig, load_certificates, load_signing_keys};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Genesis, Listing, MemberHistory, MemberSet, Membership, PublicKey, RegionId, ReplicaProof,
-    Signer, SigningKey,
+    Genesis, Hash, Listing, MemberHistory, MemberSet, Membership, PublicKey, RegionId,
+    ReplicaProof, Signer, SigningKey,
 };
 
 use crate::members::PeerAddresses;
@@ -117,6 +117,11 @@ impl Authenticator {
         initial.iter().chain(&record.member_sets).map(|endorsed| endorsed.set.clone()).collect()
     }
 
+    /// Returns the recorded sets that no recovery has given up.
+    pub fn list_surviving_sets(&self) -> Vec<MemberSet> {
+        self.lock_state().record.get_surviving_sets().iter().map(|it| it.set.clone()).collect()
+    }
+
     pub fn get_peer_addresses(&self) -> PeerAddresses {
         self.lock_state().record.peer_addresses.clone()
     }
@@ -173,12 +178,34 @@ impl Authenticator {
     pub fn discard_later_sets(&self, membership: &Membership) {
         let (State { keys, record, .. }, current) =
             (&mut *self.lock_state(), membership.get_current());
-        let (count, member) = (current.number as usize, current.members.get(&self.signer.replica));
-        if member.is_some_and(|it| keys.iter().any(|key| PublicKey::from(key) == it.key)) {
+        let count = current.number as usize;
+        if has_listed_key(keys, current, self.signer.replica) {
             record.member_sets.truncate(count);
         }
         let kept_sets = record.member_sets.iter().skip(count);
         record.discarded_sets.extend(kept_sets.map(|it| it.set.compute_hash()));
+    }
+
+    /// Discards the sets with `hashes`, which a recovery has given up, and no longer takes them from
+    /// a peer's proof. Returns whether any is new. One that is executed leads to a quarantine instead.
+    pub fn discard_lost_sets(&self, hashes: &[Hash]) -> bool {
+        let State { keys, membership, record, .. } = &mut *self.lock_state();
+        let executed = membership.history.get_chain(membership.region);
+        let is_new = |hash: &&Hash| {
+            !record.discarded_sets.contains(hash)
+                && executed.iter().all(|it| it.set.compute_hash() != **hash)
+        };
+        let new_hashes = Vec::from_iter(hashes.iter().filter(is_new).copied());
+        if new_hashes.is_empty() {
+            return false;
+        }
+        record.discarded_sets.extend(new_hashes);
+        let surviving = record.get_surviving_sets();
+        let (count, last) = (surviving.len(), surviving.last().unwrap_or(&executed[0]));
+        if has_listed_key(keys, &last.set, self.signer.replica) {
+            record.member_sets.truncate(count);
+        }
+        true
     }
 
     /// Makes what [`Self::apply_state`] added durable. It must precede the erasure of a key.
@@ -194,4 +221,9 @@ impl Authenticator {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic stops the process")
     }
+}
+
+fn has_listed_key(keys: &[SigningKey], set: &MemberSet, replica: u8) -> bool {
+    let member = set.members.get(&replica);
+    member.is_some_and(|it| keys.iter().any(|key| PublicKey::from(key) == it.key))
 }

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_http::{Backend, Reply};
+use zledger_replica::epoch::{MAX_STEP_BYTES, RecoveryStep};
 use zledger_replica::{Ports, Service};
+use zledger_types::encoding::Format;
 use zledger_types::service::{
     Acknowledgement, AuditRecord, BankReport, FeedPage, FlowReport, HoldPeriod, HostStatus,
     ListPage, ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode, RegionSettings,
@@ -178,6 +180,12 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
         self.service.read_log(heights)
+    }
+
+    async fn run_recovery_step(&self, step: Vec<u8>) -> Result<Vec<u8>, ServiceError> {
+        let step = (RecoveryStep::decode(&step).ok().filter(|_| step.len() <= MAX_STEP_BYTES))
+            .ok_or_else(|| ServiceError::Unsupported("the body is no recovery step".to_owned()))?;
+        Ok(self.service.run_recovery_step(step, self.host.list_recorded_sets()).await?.encode())
     }
 
     fn read_recorded_heads(&self) -> impl Reply<Cut> {

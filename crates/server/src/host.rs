@@ -7,18 +7,21 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use zledger_config::{ServerConfig, read_certificate_expiry, read_client_identity};
 use zledger_types::service::HostStatus;
 use zledger_types::{
-    Administration, ClientIdentity, CredentialId, Credentials, MAX_CREDENTIAL_COUNT, Principal,
-    RegionId,
+    Administration, ClientIdentity, CredentialId, Credentials, MAX_CREDENTIAL_COUNT, MemberSet,
+    Principal, RegionId,
 };
 use zledger_wan::Wan;
 
-/// The certificate of the operator that may record itself. It is next to the signing key.
+use crate::authenticator::Authenticator;
+
+/// The certificate of the operator that may record itself, and recover the region. It is next to the signing key.
 const RECOVERY_OPERATOR_FILE: &str = "recovery-operator.pem";
 
 /// Reports the certificates and the transport of a replica process. The default has neither.
 #[derive(Default)]
 pub struct HostMonitor {
     wan: Option<Wan>,
+    authenticator: Option<Arc<Authenticator>>,
     certificate_expiries: Vec<(&'static str, u64)>,
     recovery_operator_path: Option<PathBuf>,
     pub(crate) credentials: CredentialMonitor,
@@ -26,13 +29,18 @@ pub struct HostMonitor {
 
 impl HostMonitor {
     /// Reads the certificates once: a file that is replaced later is not in use until a restart.
-    pub(crate) fn new(config: &ServerConfig, wan: Wan) -> anyhow::Result<Self> {
+    pub(crate) fn new(
+        config: &ServerConfig,
+        wan: Wan,
+        authenticator: Arc<Authenticator>,
+    ) -> anyhow::Result<Self> {
         let certificate_expiries = vec![
             ("authority", read_certificate_expiry(&config.ca_certificate)?),
             ("replica", read_certificate_expiry(&config.certificate)?),
         ];
         Ok(Self {
             wan: Some(wan),
+            authenticator: Some(authenticator),
             certificate_expiries,
             recovery_operator_path: Some(config.signing_key.with_file_name(RECOVERY_OPERATOR_FILE)),
             credentials: CredentialMonitor::default(),
@@ -43,6 +51,10 @@ impl HostMonitor {
     pub(crate) fn is_recovery_operator(&self, credential: CredentialId) -> bool {
         let identity = self.recovery_operator_path.as_deref().map(read_client_identity);
         matches!(identity, Some(Ok(identity)) if identity.credential == credential)
+    }
+
+    pub(crate) fn list_recorded_sets(&self) -> Vec<MemberSet> {
+        self.authenticator.as_ref().map_or(Vec::new(), |it| it.list_surviving_sets())
     }
 
     pub(crate) fn get_status(&self, administration: &Administration) -> HostStatus {

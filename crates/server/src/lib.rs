@@ -6,7 +6,6 @@
 //! request.
 
 mod archive;
-mod attestation;
 mod authenticator;
 mod backend;
 mod consensus_queue;
@@ -30,7 +29,6 @@ mod wan;
 mod watermark;
 
 pub use archive::check_archive;
-pub use attestation::attest_disk;
 pub use backend::ServiceBackend;
 pub use directory::format_directory;
 pub use disk_failure::{
@@ -41,4 +39,4 @@ pub use identity::load_identity;
 pub use peers::read_frame;
 pub use process::{Exit, run_replica};
 pub use watermark::get_watermark_path;
-pub use zledger_replica::{DiskOrigin, RestoreScope};
+pub use zledger_replica::DiskOrigin;

@@ -198,7 +198,16 @@ impl MemberFollower {
     /// Polls, so that executing a block wakes nothing for it.
     async fn run(mut self) {
         let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
+        let mut must_restart = false;
         loop {
+            // The transports and the service may already have acted on those sets.
+            must_restart |= self.authenticator.discard_lost_sets(&self.service.list_lost_sets());
+            if must_restart
+                && tokio::task::block_in_place(|| self.authenticator.save_record(&self.config))
+                    .is_ok()
+            {
+                return self.service.request_restart("its epoch has given up member sets");
+            }
             if self.drop_lost_sets().await {
                 applied = None;
             }

@@ -29,7 +29,7 @@ use crate::resolver::Resolver;
 use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::{Failure, start_actors};
 use crate::watermark::WatermarkFile;
-use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
+use crate::{HostMonitor, ServiceBackend, load_identity, wan};
 
 /// Bounds the rate of restarts if a failure repeats.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ const READ_ERROR_DELAY: Duration = Duration::from_secs(1);
 const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
 /// It also restarts after this many delays, because a start frees unfinished and unlinked files.
 const MAX_RESTART_DELAY_COUNT: u32 = 100;
-/// It first waits this long with `peer_address` open, or restored peers would take it for a proxy
+/// It first waits this long with `peer_address` open, or a recovery quorum would take it for a proxy
 /// whose replica is down. A write can lack space although the file system reports free bytes.
 const MIN_FULL_DISK_DELAY: Duration = PROXY_CLOSE_TIMEOUT.saturating_mul(2);
 
@@ -59,7 +59,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     // A missing directory then gets the same instructions as an empty one.
     _ = std::fs::create_dir(&config.data_directory);
     let process = Process { config, genesis, signer, disk: open_disk(config)? };
-    // Opening a replica can take minutes, in which restored peers must not take it to be down.
+    // Opening a replica can take minutes, in which a recovery quorum must not take it to be down.
     let peer_listener = bind_peer_listener(config.peer_address)
         .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
     let (watermark_file, watermark) =
@@ -70,7 +70,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let _runtime_guard = wan_runtime.enter();
 
     let transports = process.create_transports(watermark_file)?;
-    let host = HostMonitor::new(config, transports.wan.clone())?;
+    let host = HostMonitor::new(config, transports.wan.clone(), transports.authenticator.clone())?;
     let record = zledger_config::ListingRecord::load(config, &process.genesis)?;
     let recorded_set = record.get_surviving_sets().last().map(|it| it.set.clone());
     let replica = match process.open_replica(watermark, recorded_set, transports.ports.clone()) {
@@ -186,14 +186,7 @@ impl Process<'_> {
         };
         follower.start(runtime);
         crate::memory::start_monitor(replica.service.clone())?;
-        let (service, failures) =
-            start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
-        if let Err(error) =
-            attestation::start_listener(&config.runtime_directory, &self.signer, service.clone())
-        {
-            tracing::warn!(%error, "cannot listen for attestations in runtime_directory");
-        }
-        Ok((service, failures))
+        Ok(start_actors(replica, receivers, peer_network, peer_listener, &ports)?)
     }
 
     /// Serves until a signal or the first of `failures`.

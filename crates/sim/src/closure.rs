@@ -1,6 +1,5 @@
 //! A lost region that first runs from its backup, so that an alarm precedes its readmission.
 
-use zledger_replica::create_restore_entry;
 use zledger_types::{AdminAction, RegionId, Request};
 
 use crate::check::RegionBackup;
@@ -10,8 +9,6 @@ use crate::world::World;
 
 /// The probability of an operator's command at each poll.
 const COMMAND_PROBABILITY: f64 = 0.02;
-/// It differs from the serial of every rebuild.
-const RESTORE_SERIAL: u32 = 1 << 16;
 
 pub(crate) struct RolledBackRegion {
     pub backup: RegionBackup,
@@ -30,12 +27,9 @@ impl World {
     }
 
     pub fn restore_with_rollback(&mut self, backup: RegionBackup) -> RolledBackRegion {
-        let mut entries = backup.get_entries().to_vec();
-        let last = entries.last().expect("the backup has a signing point");
-        let (commit_index, peers) =
-            (last.index, self.checker.list_unconfirmed_peers(backup.region));
+        let entries = backup.get_entries().to_vec();
+        let commit_index = entries.last().expect("the backup has a signing point").index;
         tracing::info!(region = %backup.region, commit_index, "restored a region with a rollback");
-        entries.push(create_restore_entry(last, RESTORE_SERIAL, Vec::new(), &peers));
         self.checker.set_rolled_back(Some(&backup));
         self.write_disks(backup.region, &entries, commit_index);
         self.start_region(backup.region);

@@ -22,12 +22,11 @@ impl World {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if let Some(status) = status.filter(|status| status.waiting_for.is_none())
+            if status.is_some_and(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
                 && machine.disk_fault != Some(Fault::FailReads)
             {
-                machine.attested_height.get_mut().take_if(|height| status.height > *height);
                 machine.recovery_state = RecoveryState::Recovered;
             }
         }
@@ -45,7 +44,7 @@ impl World {
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
         if self.scenario.changes_members && self.is_safety_phase() {
-            if self.scenario.omits_small_region_attestation {
+            if self.scenario.omits_small_region_recovery {
                 // The worst set that may be in effect is the smallest, with the least trusted replicas.
                 let voter_count = self.scenario.min_voter_count;
                 let mut trusts: Vec<_> =
@@ -55,7 +54,7 @@ impl World {
                 return tally.data_lost_count <= tolerated_rollbacks
                     && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
             }
-            // Any set may be in effect. The smallest needs an intact disk, which can be attested.
+            // Any set may be in effect. The smallest needs an intact disk, from which to recover.
             let tally: Tally = self.list_replicas(region).map(get_recovery_state).collect();
             return tally.data_lost_count
                 <= tolerated_rollbacks.min(self.scenario.min_voter_count - 1);

@@ -55,6 +55,7 @@ pub(crate) fn classify_restart(error: &io::Error, recovery: Option<Recovery>) ->
     let message = error.to_string();
     let counters = [
         ("the replica installs a snapshot", Counter::InstallationStarted),
+        ("the replica joins epoch", Counter::EpochJoined),
         ("the snapshot is installed", Counter::SnapshotInstalled),
         ("because its peers cannot supply", Counter::InstallationAbandoned),
     ];

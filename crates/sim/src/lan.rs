@@ -71,7 +71,11 @@ impl World {
     /// The recipient's release counts as of the arrival, because it may have restarted since.
     pub fn deliver_on_lan(&mut self, from: Address, to: u8, message: PeerMessage) {
         let to = Address { replica: to, ..from };
-        match message.get_version() <= self.get_common_version(from, to) {
+        // A recovery needs the new release. The machines keep the older version regardless, so that a
+        // partial upgrade still refuses every activation.
+        let is_epoch_record =
+            matches!(&message, PeerMessage::ConsensusActor(it) if it.is_epoch_record());
+        match is_epoch_record || message.get_version() <= self.get_common_version(from, to) {
             true => self.route_effect(to, message.into_input(from.replica)),
             false => self.coverage.count(Counter::MessageAboveVersion),
         }

@@ -8,7 +8,6 @@
 //! which everything must settle. The checker sees every commit, head and reply in both.
 
 mod archive_faults;
-mod attestation;
 mod batch;
 mod budget;
 mod cancellations;
@@ -21,6 +20,7 @@ mod declared_loss;
 mod disk;
 mod disk_faults;
 mod double_rollback;
+mod epochs;
 mod event_queue;
 mod faults;
 mod injected;

@@ -63,8 +63,6 @@ pub(crate) struct Machine {
     /// Whether reads or the key's directory have ever failed, or the data directory was rolled back
     /// without that one. The replica reports each.
     pub has_reported_fault: bool,
-    /// The executed height at the operator's last attestation, until the replica is ready above it.
-    pub attested_height: std::cell::Cell<Option<u64>>,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
@@ -97,7 +95,6 @@ impl Machine {
             bit_flip_count: 0,
             corruption_failure_term: None,
             has_destroyed_sector: false,
-            attested_height: None.into(),
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
@@ -118,7 +115,6 @@ impl Machine {
 
     pub fn format_disk(&mut self, origin: DiskOrigin, index_secret: [u8; 16]) {
         self.disk = MemoryDisk::new();
-        self.attested_height.set(None);
         let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
         let key_directory = KeyDirectory::new(self.key_disk.clone());
         format_directory(&disk, &key_directory, &self.signer, origin, index_secret)

@@ -59,7 +59,7 @@ impl Arguments {
             has_exact_timers: self.exact_timers,
             max_event_count: self.max_events,
             changes_members: self.change_members,
-            omits_small_region_attestation: false,
+            omits_small_region_recovery: false,
             loses_regions: self.lose_regions,
             has_recovery_quorum: self.recovery_quorum,
             injected_bug: self.inject,

@@ -60,7 +60,7 @@ impl World {
         self.schedule_timer(delay_us, Event::Fault(FaultStep::AdministerMembers));
         let target = self.draw_target();
         let region = target.region;
-        self.attest_intact_disks(region);
+        self.recover_if_needed(region);
         let Some(process) = &self.machines[target].process else { return };
         process.replica.service.erase_retired_keys().expect("the key store has no faults");
         let replica = process.replica.service.get_leader();

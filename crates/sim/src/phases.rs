@@ -27,6 +27,9 @@ impl World {
     pub fn run_phases(&mut self) -> Verdict {
         let has_loss = self.plan_region_loss();
         let has_restore = has_loss || self.plan_region_restore();
+        if !has_restore {
+            self.plan_power_cut();
+        }
         self.run_safety_phase()?;
         let is_upgrading = self.scenario.upgrade_plan == UpgradePlan::Complete;
         if is_upgrading {
@@ -234,7 +237,7 @@ impl World {
                 let lines = self.describe_processes();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }
-            self.genesis.region_ids().for_each(|region| self.attest_intact_disks(region));
+            self.genesis.region_ids().for_each(|region| self.recover_if_needed(region));
             self.run_until(self.now_us + POLL_INTERVAL_US)?;
         }
         tracing::info!(condition, waited_us = self.now_us - start_us, "a condition holds");

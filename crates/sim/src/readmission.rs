@@ -341,7 +341,7 @@ impl World {
         let last = entries.last().expect("the backup has a signing point");
         let commit_index = last.index;
         tracing::info!(%region, commit_index, "rebuilt a region");
-        entries.push(create_restore_entry(last, serial, Vec::new(), &[]));
+        entries.push(create_restore_entry(last, serial, Vec::new()));
         self.write_disks(region, &entries, commit_index);
         self.start_region(region);
         let missed_requests = vec![options.request];

@@ -1,7 +1,7 @@
 //! A power cut with one dead host, in a region that has recorded a recovery quorum of 6.
 //!
 //! The last transfers are on a bare majority. One of its hosts stays down, and up to two others
-//! return from machine images, which nothing detects. The region must resume without an attestation.
+//! return from machine images, which nothing detects. The region must resume without an operator.
 
 use zledger_consensus::RecoveryState;
 use zledger_types::service::ReceiptMode;
@@ -104,7 +104,7 @@ impl World {
         }
     }
 
-    /// Sends transfers to `region` until `is_done`. Unlike [`Self::wait_until`], it attests no disk.
+    /// Sends transfers to `region` until `is_done`. Unlike [`Self::wait_until`], it starts no recovery.
     fn run_load_until(
         &mut self,
         region: RegionId,

@@ -1,4 +1,4 @@
-//! A region that loses every disk, and is restored from a backup that `backup check` would clear.
+//! A region that loses every disk, and is recovered from a backup that has all that others saw.
 //!
 //! The backup ends at the region's last signing point, which covers every head that has left it.
 //! The lost blocks have global votes and entries, but no request, whose loss no restore can
@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, RecoveryState};
-use zledger_replica::{RestoreScope, create_restore_entry, remove_host_record, restore_directory};
+use zledger_replica::{DiskOrigin, remove_host_record, restore_directory};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Control, RegionId};
 
@@ -16,6 +16,7 @@ use crate::InjectedBug;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
 use crate::injected::HIDDEN_RESTORE_TERM_COUNT;
+use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
@@ -24,7 +25,7 @@ const RESTORE_DURATION_US: u64 = 16 * SECOND_US;
 const POLL_INTERVAL_US: u64 = 10 * MILLISECOND_US;
 /// The loss waits this long for a global write that it can destroy.
 const WRITE_TIMEOUT_US: u64 = 3 * SECOND_US;
-/// `backup check` waits for the other regions to record the last head.
+/// The other regions record the last head meanwhile.
 const DOWNTIME_US: u64 = 2 * SECOND_US;
 
 #[derive(Clone, Copy, Debug)]
@@ -100,15 +101,32 @@ impl World {
     pub fn restore_from_last_signing_point(&mut self, region: RegionId) {
         let mut entries = self.checker.truncate_to_last_signing_point(region);
         let last = entries.last().expect("the backup has a signing point");
-        let peers = self.checker.list_unconfirmed_peers(region);
-        let (commit_index, mut entry) =
-            (last.index, create_restore_entry(last, 0, Vec::new(), &peers));
-        if self.injected.bug == Some(InjectedBug::VoteWithRestoredRegion) {
-            entry.term = last.term + HIDDEN_RESTORE_TERM_COUNT;
-        }
+        let (commit_index, term) = (last.index, last.term + HIDDEN_RESTORE_TERM_COUNT);
         tracing::info!(%region, commit_index, "restored a region");
-        entries.push(entry);
+        let is_hidden = self.injected.bug == Some(InjectedBug::VoteWithRestoredRegion);
+        entries.extend(is_hidden.then(|| Entry {
+            index: commit_index + 1,
+            term,
+            ..<_>::default()
+        }));
         self.write_disks(region, &entries, commit_index);
+        if is_hidden {
+            self.list_replicas(region).for_each(|address| self.hide_restore(address));
+        }
+    }
+
+    /// Gives the restored directory the identity of one that is not behind, so it needs no recovery.
+    fn hide_restore(&mut self, address: Address) {
+        let machine = &mut self.machines[address];
+        let restored = machine.disk.clone();
+        machine.format_disk(DiskOrigin::Replaced, [0; 16]);
+        for name in ["identity", "identity.copy"] {
+            let [source, target] = [&machine.disk, &restored].map(|it| it.open(name).expect(name));
+            let mut bytes = vec![0; source.get_length().expect(name) as usize];
+            source.read_at(0, &mut bytes).expect(name);
+            target.write_at(0, &bytes).and_then(|()| target.sync()).expect(name);
+        }
+        machine.disk = restored;
     }
 
     /// Empties every disk of `region`, whose machines stay down until [`Self::start_region`].
@@ -135,15 +153,8 @@ impl World {
             let machine = &self.machines[address];
             let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
             let (pages, secret) = (std::iter::once(Ok(entries.to_vec())), self.random.draw_bytes());
-            restore_directory(
-                &disk,
-                &machine.signer,
-                RestoreScope::Region,
-                pages,
-                commit_index,
-                secret,
-            )
-            .expect("the disk is empty");
+            restore_directory(&disk, &machine.signer, pages, commit_index, secret)
+                .expect("the disk is empty");
         }
     }
 
@@ -151,6 +162,9 @@ impl World {
         for address in self.list_replicas(region) {
             self.machines[address].is_retired = false;
             self.schedule_event(self.now_us, Event::Start(address));
+        }
+        if self.injected.bug != Some(InjectedBug::VoteWithRestoredRegion) {
+            self.begin_recovery(region, true);
         }
     }
 

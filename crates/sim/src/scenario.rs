@@ -51,8 +51,8 @@ pub struct Options {
     pub max_event_count: Option<u64>,
     /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
     pub changes_members: Option<bool>,
-    /// Limits the disk faults of small regions to those that need no attestation, and gives none.
-    pub omits_small_region_attestation: bool,
+    /// Limits the disk faults of small regions to those that need no operator, and starts no recovery.
+    pub omits_small_region_recovery: bool,
     /// Whether regions lose every disk and are readmitted. By default, every seventh seed does so.
     pub loses_regions: Option<bool>,
     /// Records a recovery quorum of 6, and ends with a power cut that needs it. It is off by default
@@ -76,7 +76,7 @@ pub(crate) struct Scenario {
     pub loses_regions: bool,
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
-    pub omits_small_region_attestation: bool,
+    pub omits_small_region_recovery: bool,
     pub has_recovery_quorum: bool,
     pub upgrade_plan: UpgradePlan,
     /// The version of the trust root.
@@ -137,7 +137,7 @@ impl Scenario {
             has_cold_disks: seed % 11 < 3,
             loses_regions,
             min_voter_count: choose_min_voter_count(seed, replica_count),
-            omits_small_region_attestation: options.omits_small_region_attestation,
+            omits_small_region_recovery: options.omits_small_region_recovery,
             has_recovery_quorum: options.has_recovery_quorum,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
@@ -259,7 +259,7 @@ fn create_archives(seed: u64) -> (Vec<Arc<MemoryArchive>>, ArchiveSettings) {
 }
 
 /// One voter tolerates no corrupted disk, and 2 tolerate one. Together with a power loss, they need
-/// an attestation, and 4 do not.
+/// an operator, and 4 do not.
 fn choose_min_voter_count(seed: u64, replica_count: u8) -> u8 {
     [1, 2, 4, 4][(seed / 3 % 4) as usize].min(replica_count)
 }

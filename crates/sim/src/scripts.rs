@@ -87,7 +87,7 @@ fn long_outage_with_reordered_messages_terminates() {
 
 /// Only the end of its log shows that the voter that is behind has no block after the backup.
 #[test]
-fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {
+fn region_is_recovered_before_version_4_beside_an_empty_disk() {
     let options = Options { size: Some((2, 5)), outage_hours: Some(0), ..Options::default() };
     run_script(7, options, |world| {
         let wiped = Address { region: RegionId(0), replica: 4 };
@@ -125,7 +125,7 @@ fn new_region_recovers_from_a_lost_disk_after_a_voter_was_cut_off_from_another()
             world.kill_process(replicas[3]);
             world.machines[replicas[3]].format_disk(DiskOrigin::Replaced, [0; 16]);
             world.run_recovery()?;
-            assert!(!world.coverage.has_reached(Counter::Attestation));
+            assert!(!world.coverage.has_reached(Counter::LosslessRecovery));
             Ok(())
         });
     }

@@ -1,5 +1,6 @@
 //! The virtual clock, the event queue, and the scheduling of every replica's threads.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use crate::check::{Checker, Verdict, fail};
 use crate::client::Job;
 use crate::clocks::ClockHistory;
 use crate::coverage::{Counter, Coverage};
+use crate::epochs::{EpochStep, PendingRecovery};
 use crate::event_queue::EventQueue;
 use crate::faults::FaultStep;
 use crate::injected::Injected;
@@ -56,6 +58,8 @@ pub(crate) enum Event {
     Fault(FaultStep),
     /// The next step of a region's loss and readmission.
     Readmission,
+    /// The next step of a power cut or of the operator's recovery, which outlasts the faults.
+    Epoch(EpochStep),
 }
 
 pub(crate) struct World {
@@ -75,6 +79,7 @@ pub(crate) struct World {
     pub upgrade: UpgradeState,
     pub throttles: Throttles,
     pub readmission: Readmission,
+    pub recoveries: BTreeMap<RegionId, PendingRecovery>,
     budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
@@ -99,6 +104,7 @@ impl World {
             upgrade: UpgradeState::default(),
             throttles: Throttles::default(),
             readmission: Readmission::default(),
+            recoveries: BTreeMap::new(),
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
@@ -268,6 +274,7 @@ impl World {
             Event::Input(address, input) => self.route_effect(address, *input),
             Event::Wan(event) => self.handle_wan_event(event),
             Event::Start(address) => self.start_process(address)?,
+            Event::Epoch(step) => self.run_epoch_step(step),
             Event::Readmission => self.continue_readmission()?,
             Event::Exit(address) => self.exit_failed_process(address),
             Event::Retry(job) if job.is_required || self.is_safety_phase() => self.start_job(*job),

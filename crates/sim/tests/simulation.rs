@@ -7,12 +7,12 @@ use zledger_sim::{Counter, Options, run_seeds, run_simulation};
 const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
 
 #[test]
-fn small_regions_recover_from_damage_or_power_loss_without_an_attestation() {
+fn small_regions_recover_from_damage_or_power_loss_without_an_operator() {
     for replica_count in [2, 3] {
         let options = Options {
             size: Some((2, replica_count)),
             changes_members: Some(true),
-            omits_small_region_attestation: true,
+            omits_small_region_recovery: true,
             ..Options::default()
         };
         let _ = run_seeds(0..24, &options, 2, |report| {

@@ -8,12 +8,13 @@ use crate::{MemberHistory, RegionId, ReplicaSignature, Signer};
 /// The largest length of [`DiskStatement::reason`] in bytes.
 pub const MAX_ATTESTATION_REASON_BYTES: usize = 256;
 
-/// An operator's statement that a replica's disk holds all that the replica ever acknowledged.
+/// An operator's statement at the start of an epoch. Up to release 0.3, it stated that one replica's
+/// disk holds all that the replica ever acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatement {
     /// The replica's region.
     pub region: RegionId,
-    /// The start of the replica that the statement is about, so that it cannot be used again.
+    /// The epoch's id, or the start of the replica that the statement is about.
     pub incarnation: u64,
     /// The Unix time of the statement.
     pub time_ms: u64,
@@ -35,7 +36,7 @@ impl Format for DiskStatement {
     const TAG: Tag = Tag::DiskStatement;
 }
 
-/// A [`DiskStatement`], signed with the key of the replica that it is about.
+/// A [`DiskStatement`], signed by the epoch's leader, or by the replica that it is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskAttestation {
     /// The statement.

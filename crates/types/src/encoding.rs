@@ -86,6 +86,9 @@ pub enum Tag {
     ParcelPage = 108,
     AuditState = 109,
     EvidencePage = 130,
+    EpochRecord = 140,
+    RecoveryStep = 141,
+    ReplicaReport = 142,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -1,5 +1,6 @@
 """The client reads a region that was rebuilt from a backup and its peer's evidence."""
 
+import json
 import shutil
 from collections.abc import Iterator
 from decimal import Decimal
@@ -39,12 +40,14 @@ def readmit_region(cluster: LocalCluster, backup: Path, receipt_file: Path) -> s
     shutil.rmtree(replica / "data")
     run_client_command(cluster, "backup", "request-readmission", backup, "--attestation=erased")
     run_client_command(cluster, "admin", "approve-readmission", backup / "readmission-request.json")
-    verdict = ["--indeterminate=refund", "--justification=test", "--stopped-replica=0"]
+    verdict = ["--indeterminate=refund", "--justification=test"]
     report = run_client_command(
         cluster, "backup", "readmit", backup, *verdict, "--receipts", receipt_file
     )
-    run_zledger("backup", "restore", backup, "--config", replica / "server.toml", "--whole-region")
+    restored = run_zledger("backup", "restore", backup, "--config", replica / "server.toml", "--json")
     cluster.run_command("restart", "sg", 0)
+    loss = f"--accept-loss-above={json.loads(restored)['last_height']}"
+    run_client_command(cluster, "region", "recover", "sg", "--statement=erased", loss)
     return report
 
 

@@ -1,8 +1,8 @@
 //! Gives a request one sequence of rebuild blocks, however often `backup readmit` runs.
 //!
-//! Two plans differ, because the peers' heads advance. A leader replaces only the restore's own
-//! entry, so hosts that were restored from different plans elect no leader. A plan stays valid
-//! while the peers serve evidence, because the approval has frozen their cursors.
+//! Two plans differ, because the peers' heads advance. If hosts are restored from different plans,
+//! `region recover` selects any one, which may not have the operator's last decision. A plan stays
+//! valid while the peers serve evidence, because the approval has frozen their cursors.
 
 use std::collections::BTreeSet;
 

@@ -15,9 +15,9 @@ mod show;
 mod time;
 mod version;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use zledger_client::api::{AdminAction, Uuid};
+use zledger_client::api::Uuid;
 
 use self::administrator::Administrator;
 use super::{Options, run_to_completion};
@@ -67,10 +67,6 @@ enum Command {
     /// Recover from a ledger time that is in the future
     #[command(subcommand)]
     Time(time::Command),
-    /// Accept local writes again in the one --region, which has an alarm about its own history.
-    /// Money whose debit it has lost can then be spent twice, and other regions refund the holds
-    /// that this copy of it has not credited
-    ResumeLocalWrites,
     /// Switch to the formats and rules of a later protocol version, after an upgrade
     ActivateVersion(version::Arguments),
 }
@@ -95,17 +91,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::RecoveryQuorum(command) => recovery_quorum::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Time(command) => time::run(connect()?, command).await,
-            Command::ResumeLocalWrites => {
-                let administrator = connect()?;
-                ensure!(administrator.regions.len() == 1, "name one region with --region");
-                eprintln!(
-                    "warning: once this command settles, money whose debit the region has lost can \
-                     be spent again, unless its account is frozen. Other regions also refund the \
-                     holds that this copy of the region has not credited, so no other copy may run \
-                     again."
-                );
-                administrator.apply_action(AdminAction::ResumeLocalWrites {}).await
-            }
             Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,
         }

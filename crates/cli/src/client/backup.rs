@@ -1,4 +1,4 @@
-//! `zledger backup`: creates, follows, verifies, checks and restores a copy of one region's log.
+//! `zledger backup`: creates, follows, verifies and restores a copy of one region's log.
 
 mod added_replicas;
 mod follow;
@@ -13,11 +13,10 @@ use clap::{Args, Subcommand, value_parser};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use zledger_backup::{
-    Archive, CheckOptions, CredentialChanges, HostFindings, Progress, RestoreOptions, Verification,
-    check_backup, copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
+    Archive, CredentialChanges, Progress, RestoreOptions, Verification, copy_from_cluster,
+    copy_from_disk, restore_backup, verify_backup,
 };
 use zledger_config::{ServerConfig, load_trust_root, read_client_identity};
-use zledger_server::RestoreScope;
 
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
@@ -84,23 +83,6 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         member_sets: Vec<PathBuf>,
     },
-    /// Compare the backup of a stopped region with what the other regions have seen of it
-    Check {
-        /// The backup's directory, which receives the clearance for `restore --whole-region`
-        directory: PathBuf,
-        /// Go on if this region does not answer. If it has seen more, its alarm follows later
-        #[arg(long = "skip-region", value_name = "NAME")]
-        skipped_regions: Vec<String>,
-        /// State that these replicas are stopped and stay so. Every replica of the region must be
-        /// named, as in 0,1,2. If one runs, the region's money can be spent twice
-        #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
-        stopped_replicas: Vec<u8>,
-        /// Go on although another region has seen more, or a host has committed more. This loses
-        /// acknowledged transfers. In the first case, an alarm stops the region's channels and
-        /// its writes
-        #[arg(long)]
-        accept_rollback: bool,
-    },
     /// Write the request to continue a stopped region from a backup that lacks its last blocks
     RequestReadmission(readmission::RequestArguments),
     /// Rebuild what the other regions have seen beyond a backup, once they have approved its request
@@ -112,16 +94,9 @@ enum Command {
         /// The replica's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Every replica of the region is restored from this backup, after `check`
-        #[arg(long)]
-        whole_region: bool,
         /// Rename the present data directory if it is not empty
         #[arg(long)]
         move_aside: bool,
-        /// Go on although this host has, or may have had, blocks that the backup lacks. This can
-        /// lose acknowledged transfers
-        #[arg(long, requires = "whole_region")]
-        accept_rollback: bool,
     },
 }
 
@@ -157,28 +132,12 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
             (json!(verification), format!("verified {}", format_verification(&verification)))
         }
-        Command::Check { directory, skipped_regions, stopped_replicas, accept_rollback } => check(
-            &options,
-            &directory,
-            skipped_regions,
-            stopped_replicas,
-            accept_rollback,
-            progress,
-        )?,
         Command::RequestReadmission(arguments) => {
             readmission::write_request(&options, arguments, progress)?
         }
         Command::Readmit(arguments) => readmission::write_rebuild(&options, arguments, progress)?,
-        Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
-            let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
-            restore(
-                &directory,
-                &ServerConfig::load(&config)?,
-                scope,
-                move_aside,
-                accept_rollback,
-                progress,
-            )?
+        Command::Restore { directory, config, move_aside } => {
+            restore(&directory, &ServerConfig::load(&config)?, move_aside, progress)?
         }
     };
     bar.finish_and_clear();
@@ -210,6 +169,20 @@ fn create_online(
     Ok(describe_copy(&archive, previous_height))
 }
 
+impl Session {
+    /// Returns the URLs of the cluster file and of the replicas that this client has added, by index.
+    pub(super) fn list_replica_urls(&self, region: &str) -> Result<BTreeMap<u8, String>> {
+        let mut urls = self.list_added_replicas(region)?;
+        urls.extend(list_replicas(self, region)?);
+        Ok(urls)
+    }
+
+    pub(super) fn read_credential_id(&self) -> Result<zledger_types::CredentialId> {
+        let certificate = &self.cluster.credentials[&self.credential_name].certificate;
+        Ok(read_client_identity(certificate)?.credential)
+    }
+}
+
 /// A backup, and an operator's session with its ledger.
 struct OperatorBackup {
     session: Session,
@@ -224,40 +197,10 @@ impl OperatorBackup {
         let session = options.open_session("operator")?;
         let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
         let archive = Archive::open(directory, &genesis)?;
-        let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
-        replicas.extend(list_replicas(&session, &archive.manifest().region)?);
-        let certificate = &session.cluster.credentials[&session.credential_name].certificate;
-        let operator = read_client_identity(certificate)?.credential;
+        let replicas = session.list_replica_urls(&archive.manifest().region)?;
+        let operator = session.read_credential_id()?;
         Ok(Self { session, genesis, archive, replicas, operator })
     }
-}
-
-fn check(
-    options: &Options,
-    directory: &Path,
-    skipped_regions: Vec<String>,
-    stopped_replicas: Vec<u8>,
-    accepts_rollback: bool,
-    progress: Progress<'_>,
-) -> Result<Report> {
-    let OperatorBackup { session, genesis, archive, replicas, operator } =
-        OperatorBackup::open(options, directory)?;
-    let clearance = run_to_completion(check_backup(
-        &archive,
-        &genesis,
-        &session.client,
-        &replicas,
-        &CheckOptions {
-            operator,
-            skipped_regions,
-            asks_skipped_regions: true,
-            stopped_replicas,
-            accepts_rollback,
-        },
-        progress,
-    ))?;
-    warn_of_loss(clearance.height);
-    Ok((json!(clearance), format_clearance(&clearance)))
 }
 
 fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
@@ -273,63 +216,35 @@ fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
     ];
     let commands = commands.into_iter().flatten().map(str::to_owned);
     format!(
-        "{}not checked: the blocks that reached no other region. Each host's restore compares its \
-         own disks.\nThe backup may be restored with --whole-region until {:.0}.",
+        "{}Restore the backup on the region's hosts, start them, and run `zledger region recover`.",
         findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
-        clearance.expires_at
     )
 }
 
 fn restore(
     directory: &Path,
     config: &ServerConfig,
-    scope: RestoreScope,
     moves_aside: bool,
-    accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let (genesis, signer) = zledger_server::load_identity(config)?;
-    let options = RestoreOptions {
-        config,
-        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
-        scope,
-        moves_aside,
-        accepts_rollback,
-        index_secret: rand::random(),
-    };
+    let options = RestoreOptions { config, moves_aside, index_secret: rand::random() };
     let report =
         restore_backup(&Archive::open(directory, &genesis)?, &genesis, &signer, options, progress)?;
     let mut text = format!("restored {}\n", format_verification(&report.verification));
     if let Some(path) = &report.previous_directory {
         text += &format!("the former data directory is now {}\n", path.display());
     }
-    for path in &report.discarded_directories {
-        text += &format!("the region loses the blocks that only {} has\n", path.display());
-    }
-    if let Some(findings) = &report.host {
-        text += &format_host_findings(findings);
-        warn_of_loss(report.verification.height);
+    if report.last_height > report.verification.height {
+        text += &format!("a readmission continues the log to height {}\n", report.last_height);
     }
     Ok((json!(report), text))
 }
 
-fn format_host_findings(findings: &HostFindings) -> String {
-    let losses = findings.accepted_losses.iter().map(|loss| format!("accepted loss: {loss}\n"));
-    let sources = [
-        (findings.log_height, "log"),
-        (findings.committed_height, "commit index beside signing_key"),
-    ];
-    let comparisons = sources.map(|(height, source)| match height {
-        Some(height) => format!("compared with this host's {source}, at height {height}\n"),
-        None => format!("not checked: this host has no readable {source}\n"),
-    });
-    comparisons.into_iter().chain(losses).collect()
-}
-
 /// No check can exclude this loss, because the other regions know only the heads that reached them.
-fn warn_of_loss(height: u64) {
+pub(super) fn warn_of_loss(height: u64) {
     eprintln!(
-        "warning: the restored region loses whatever it acknowledged above height {height}, possibly \
+        "warning: the region loses whatever it acknowledged above height {height}, possibly \
          without an alarm. Lost transfers are undone, and so are lost freezes and revocations that no \
          other region recorded. Repeat those commands, and have each bank check its receipts with \
          `zledger audit verify-receipt --cluster`."

@@ -97,7 +97,8 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
         }
     }
     if !rows.is_empty() {
-        let header = ["REGION", "REPLICA", "ROLE", "TERM", "HEIGHT", "DISK_HEADROOM", "STATE"];
+        let header =
+            ["REGION", "REPLICA", "ROLE", "EPOCH", "TERM", "HEIGHT", "DISK_HEADROOM", "STATE"];
         sections.push(format_table(header, rows));
     }
     sections.push(format_notices(overview));
@@ -179,7 +180,7 @@ fn format_unconfirmed_heads(links: &[LinkSummary]) -> String {
     links.iter().filter(|summary| summary.link.needs_head_confirmation).map(format_line).collect()
 }
 
-fn format_replica(region: &str, replica: &ReplicaReport) -> [String; 7] {
+fn format_replica(region: &str, replica: &ReplicaReport) -> [String; 8] {
     let status = replica.status.as_ref();
     let state = match status.map(|status| &status.waiting_for) {
         _ if !replica.is_member => "not a member".into(),
@@ -191,6 +192,7 @@ fn format_replica(region: &str, replica: &ReplicaReport) -> [String; 7] {
         region.into(),
         format_optional(replica.index),
         format_optional(status.map(|status| status.role)),
+        format_optional(status.map(|status| status.epoch)),
         format_optional(status.map(|status| status.term)),
         format_optional(status.map(|status| status.height)),
         format_optional(status.map(|status| format_bytes(status.storage.get_headroom_bytes()))),

@@ -97,6 +97,7 @@ impl Backend for ChainBackend {
             region: served.chain.region,
             replica: self.replica,
             leader: Some(0),
+            epoch: 0,
             term: 1,
             height: served.chain.blocks.len() as u64,
             waiting_for: None,

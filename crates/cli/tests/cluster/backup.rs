@@ -15,8 +15,8 @@ mod surviving_disks;
 use std::fs;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde_json::Value;
-use zledger_backup::{Archive, RestoreOptions, restore_backup};
 use zledger_client::FeedQuery;
 use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
 use zledger_config::ClusterFile;
@@ -24,21 +24,61 @@ use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
 use crate::credentials::create_credential;
-use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
 
-/// States that every replica of a test's region is stopped.
-pub fn format_check(arguments: &str) -> String {
-    format!("backup check {arguments} --stopped-replica 0,1,2,3,4")
+pub fn format_recovery(region: &str, options: &str) -> String {
+    format!("region recover {region} --statement test {options}").trim_end().to_owned()
+}
+
+/// Starts `replicas`, without waiting for a leader.
+pub async fn start_replicas(cluster: &TestCluster, replicas: &[ReplicaName]) {
+    for replica in replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    for replica in replicas {
+        wait_for_value("the replica runs", async || cluster.get_replica_status(replica).await)
+            .await;
+    }
+}
+
+/// Restores the backup in `directory` on `replicas`, and starts them.
+pub async fn restore_replicas(cluster: &TestCluster, directory: &str, replicas: &[ReplicaName]) {
+    let restore = async |replica| {
+        let command =
+            format_restore(replica).replace("restore backup", &format!("restore {directory}"));
+        cluster.run_json(&command).await
+    };
+    join_all(replicas.iter().map(restore)).await;
+    start_replicas(cluster, replicas).await;
+}
+
+/// Requires the recovery to be refused for a loss, and repeats it with the options that the refusal
+/// names. Returns its report.
+pub async fn recover_with_loss(cluster: &TestCluster, region: &str, options: &str) -> Value {
+    let command = format_recovery(region, options);
+    let refusal = cluster.run_failing(&command).await;
+    let remedy = &refusal[refusal.rfind("--accept-loss-above").expect(&refusal)..];
+    cluster.run_json(&format!("{command} {}", remedy.split([',', '\n']).next().unwrap())).await
+}
+
+/// Recovers the stopped region of `replicas` from the backup in `directory` alone.
+pub async fn restore_and_recover(
+    cluster: &TestCluster,
+    directory: &str,
+    replicas: &[ReplicaName],
+) -> Value {
+    restore_replicas(cluster, directory, replicas).await;
+    let report = recover_with_loss(cluster, &replicas[0].region, "").await;
+    for replica in replicas {
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    report
 }
 
 fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
     format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
-}
-
-fn format_region_restore(replica: &ReplicaName) -> String {
-    format!("{} --whole-region", format_restore(replica))
 }
 
 fn format_disk_copy(ReplicaName { region, index }: &ReplicaName) -> String {
@@ -77,7 +117,7 @@ async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
     back_up(&cluster).await;
     cluster.settle_transfer("sg:1:1", "fra:2:1", 30).await;
-    assert!(cluster.run_failing(&format_check("backup")).await.contains("is running"));
+    assert_refusal(&cluster, &format_recovery("sg", ""), "needs no recovery").await;
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
     (cluster, replicas)
@@ -209,22 +249,15 @@ async fn verification_refuses_a_corrupted_shortened_or_rewritten_backup() {
 #[tokio::test]
 async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     let (cluster, replicas) = lose_region(3).await;
-    let restore_all = |replica| format!("{} --whole-region", format_restore(replica));
-    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
-    let refusal = cluster.run_failing(&format_check("backup")).await;
-    assert!(
-        refusal.contains("fra has seen height") && refusal.contains("beyond the backup"),
-        "{refusal}"
-    );
-    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
+    replicas[1..].iter().for_each(|replica| erase_disk(&cluster, replica));
+    restore_replicas(&cluster, "backup", &replicas[1..]).await;
+    let without = format!("--without {}", replicas[0].index);
+    let refusal = cluster.run_failing(&format_recovery("sg", &without)).await;
+    assert!(refusal.contains("fra has seen height") && refusal.contains("readmit"), "{refusal}");
 
-    let config = format!("replicas/sg-{}/server.toml", replicas[0].index);
-    cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
-    cluster.run_json(&format_check("backup")).await;
-    for replica in &replicas {
-        cluster.run_json(&restore_all(replica)).await;
-    }
-    cluster.restart_replicas(&replicas).await;
+    start_replicas(&cluster, &replicas[..1]).await;
+    let report = recover_with_loss(&cluster, "sg", "").await;
+    assert_eq!(report["losses"].as_array().unwrap().len(), 0, "{report}");
     let request = build_transfer("sg:1:1", "fra:2:1", 5);
     cluster.send_transfer(&request).await;
     assert_eq!(cluster.wait_until_final(&request).await, (Settled, None));
@@ -237,14 +270,9 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     cluster.check_invariants().await;
 }
 
-/// Restores the only replica of `sg`, which is stopped, and starts it.
-async fn restore_single_replica(cluster: &TestCluster) {
-    let replica = ReplicaName::new("sg", 0);
-    // An operator may repeat the command.
-    for _ in 0..2 {
-        cluster.run_json(&format!("{} --whole-region", format_restore(&replica))).await;
-    }
-    cluster.restart_replicas(&[replica]).await;
+/// Recovers the only replica of `sg`, which is stopped, from the backup.
+async fn restore_single_replica(cluster: &TestCluster) -> Value {
+    restore_and_recover(cluster, "backup", &[ReplicaName::new("sg", 0)]).await
 }
 
 #[tokio::test]
@@ -265,7 +293,6 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     wait_for_new_checkpoints("fra", "va").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json(&format_check("backup")).await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     restore_single_replica(&cluster).await;
 
@@ -301,9 +328,8 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
-    let report = cluster.run_text(&format_check("backup --accept-rollback")).await;
-    assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
-    restore_single_replica(&cluster).await;
+    let report = restore_single_replica(&cluster).await.to_string();
+    assert_eq!(report.matches("revokes credential").count(), 2, "{report}");
 
     let request = build_transfer("sg:1:1", "sg:2:1", 1);
     let error = cluster.get_client("bank-1").send_transfer(&request).await.unwrap_err();
@@ -335,40 +361,11 @@ async fn restored_region_records_the_successor_of_each_credential_that_it_revoke
         cluster.run_json(&format!("admin credential {command}")).await;
     }
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json(&format_check("backup")).await;
     restore_single_replica(&cluster).await;
     for successor in [first, second] {
         successor.get_directory("sg").await.unwrap();
     }
     assert!(regional.get_directory("sg").await.unwrap_err().has_code(ProblemCode::Forbidden));
-}
-
-#[tokio::test]
-async fn clearance_need_not_outlast_the_verification() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    let replicas = [ReplicaName::new("sg", 0)];
-    back_up(&cluster).await;
-    cluster.kill_replicas(&replicas).await;
-    erase_disk(&cluster, &replicas[0]);
-    let mut expired = cluster.run_json(&format_check("backup --accept-rollback")).await;
-    expired["expires_at"] = "2000-01-01T00:00:00Z".into();
-
-    let (config, directory) =
-        (&cluster.load_config(&replicas[0]), cluster.get_directory().join("backup"));
-    let expire_clearance =
-        |_, _| fs::write(directory.join("clearance.json"), expired.to_string()).unwrap();
-    let (genesis, signer) = zledger_server::load_identity(config).unwrap();
-    let options = RestoreOptions {
-        config,
-        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
-        scope: zledger_server::RestoreScope::Region,
-        moves_aside: true,
-        accepts_rollback: false,
-        index_secret: [0; 16],
-    };
-    let archive = Archive::open(&directory, &genesis).unwrap();
-    restore_backup(&archive, &genesis, &signer, options, &expire_clearance).unwrap();
-    assert_refusal(&cluster, &format_region_restore(&replicas[0]), "check expired").await;
 }
 
 #[tokio::test]
@@ -407,35 +404,6 @@ async fn backup_that_continues_with_a_retired_key_is_refused() {
     assert!(refusal.contains("is not signed by"), "{refusal}");
 }
 
-/// No other region has seen the last transfer, so the check passes.
-#[tokio::test]
-async fn region_restore_does_not_replace_a_more_recent_disk() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    cluster.open_account("sg:1:1", 100).await;
-    cluster.open_account("sg:2:1", 0).await;
-    back_up(&cluster).await;
-    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
-    let replicas = cluster.list_leader_first("sg").await;
-    cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format_check("backup")).await;
-    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
-    let refusal = cluster.run_failing(&restore).await;
-    assert!(refusal.contains("after the backup's height"), "{refusal}");
-
-    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json(&format_check("backup")).await;
-    cluster.run_json(&restore).await;
-
-    // A directory without a readable log has nothing to extend the backup with.
-    let data_directory = cluster.controller.get_directory().join("replicas/sg-0/data");
-    for entry in fs::read_dir(data_directory).unwrap().map(Result::unwrap) {
-        fs::write(entry.path(), [0xff; 4096]).unwrap();
-    }
-    cluster.run_json(&restore).await;
-    cluster.restart_replicas(&replicas).await;
-    assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
-}
-
 #[tokio::test]
 async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
     let cluster = TestCluster::start(&["sg"], 1).await;
@@ -451,9 +419,7 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
-    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
-    cluster.restart_replicas(&replicas).await;
+    restore_and_recover(&cluster, "backup", &replicas).await;
     for amount in [3, 4] {
         cluster.settle_transfer("sg:1:1", "sg:2:1", amount).await;
     }
@@ -465,11 +431,9 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 #[tokio::test]
 async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() {
     let (cluster, replicas) = lose_region(1).await;
-    let early = cluster.run_failing("admin resume-local-writes --region fra").await;
-    assert!(early.contains("no alarm about its own history"), "{early}");
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
-    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
-    cluster.restart_replicas(&replicas).await;
+    let early = format_recovery("fra", "--resume-local-writes --skip-region sg");
+    assert_refusal(&cluster, &early, "no alarm about its own history").await;
+    restore_and_recover(&cluster, "backup", &replicas).await;
     wait_until("sg has an alarm about itself", async || {
         !cluster.get_newest_status("sg").await.alarms.is_empty()
     })
@@ -477,11 +441,8 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
     let opening = "account open sg:2:1 JPY";
     assert!(cluster.run_failing(opening).await.contains("alarm about its own history"));
 
-    let output = crate::support::run_command(
-        cluster.get_directory(),
-        "admin resume-local-writes --region sg",
-    )
-    .await;
+    let output =
+        crate::support::run_command(cluster.get_directory(), accepted_rollback::RESUME).await;
     let warning = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && warning.contains("be spent again"), "{warning}");
     cluster.run_text(opening).await;
@@ -494,28 +455,21 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
 async fn unreachable_region_and_rollback_each_need_explicit_consent() {
     let (cluster, replicas) = lose_region(1).await;
     let peer = [ReplicaName::new("fra", 0)];
+    restore_replicas(&cluster, "backup", &replicas).await;
+    let height =
+        zledger_backup::Manifest::load(&cluster.get_directory().join("backup")).unwrap().height;
+    let recovery = format_recovery("sg", &format!("--accept-loss-above {height}"));
+    assert_refusal(&cluster, &recovery, "--accept-alarm").await;
     cluster.kill_replicas(&peer).await;
-    let refusal = cluster.run_failing(&format_check("backup --accept-rollback --timeout 1")).await;
-    assert!(refusal.contains("pass --skip-region fra"), "{refusal}");
-    cluster.run_json(&format_check("backup --skip-region fra --timeout 1")).await;
-
-    // A failed check withdraws the earlier clearance.
+    assert_refusal(&cluster, &format!("{recovery} --timeout 1"), "pass --skip-region fra").await;
+    let output = crate::support::run_command(
+        cluster.get_directory(),
+        &format!("{recovery} --skip-region fra --json"),
+    )
+    .await;
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && warning.contains("without an alarm"), "{warning}");
     cluster.restart_replicas(&peer).await;
-    cluster.run_failing(&format_check("backup --skip-region fra")).await;
-    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
-    cluster.run_failing(&restore).await;
-
-    let clearance = cluster.run_json(&format_check("backup --accept-rollback")).await;
-    assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
-    // A machine whose clock is ahead writes a clearance that would last too long.
-    let path = cluster.get_directory().join("backup/clearance.json");
-    let (original, mut postdated) = (std::fs::read(&path).unwrap(), clearance.clone());
-    postdated["expires_at"] = "2200-01-01T00:00:00Z".into();
-    std::fs::write(&path, postdated.to_string()).unwrap();
-    assert!(cluster.run_failing(&restore).await.contains("correct the clocks"));
-    std::fs::write(&path, original).unwrap();
-    cluster.run_json(&restore).await;
-    cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
     wait_until("fra raises an alarm about sg", async || {
         cluster

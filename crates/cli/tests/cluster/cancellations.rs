@@ -218,10 +218,8 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
     cluster.kill_replicas(&replicas).await;
     let config = "replicas/sg-0/server.toml";
     cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
-    cluster.run_json("backup check backup --skip-region fra --stopped-replica 0").await;
-    let restore = format!("backup restore backup --config {config} --move-aside --whole-region");
-    cluster.run_json(&restore).await;
-    cluster.restart_replicas(&replicas).await;
+    crate::backup::restore_replicas(&cluster, "backup", &replicas).await;
+    crate::backup::recover_with_loss(&cluster, "sg", "--skip-region fra").await;
     let error = cancel(&cluster, old.id).await.unwrap_err();
     assert!(error.has_code(ProblemCode::TooLate), "{error}");
     assert!(error.to_string().contains("has accepted its head"), "{error}");

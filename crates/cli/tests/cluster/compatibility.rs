@@ -92,6 +92,22 @@ async fn release_0_3_0_is_opened_verified_and_continued() {
     check_set("0.3.0").await;
 }
 
+#[tokio::test]
+async fn region_is_recovered_from_the_backup_of_each_release_before_an_activation() {
+    for (name, version) in [("0.1.0", 1), ("0.2.0", 2), ("0.3.0", 3)] {
+        let cluster = start_set(name, |_| {}).await;
+        let original = cluster.send_transfer(&LOCAL.build_request()).await;
+        let replicas = cluster.topology.list_region_replicas("sg");
+        cluster.kill_replicas(&replicas).await;
+        crate::backup::restore_and_recover(&cluster, "saved/backup", &replicas).await;
+        let status = cluster.get_newest_status("sg").await;
+        assert_eq!((status.epoch, status.protocol_version), (1, version), "{name}");
+        let resend = cluster.send_transfer(&LOCAL.build_request()).await;
+        assert_eq!((resend.status, resend.position), (original.status, original.position));
+        cluster.settle_transfer(PAYER, LOCAL_PAYEE, 1).await;
+    }
+}
+
 /// An activity index that is truncated and rebuilt has the same inode and contents. Only one that
 /// is kept can show corruption from before the start.
 #[tokio::test]

@@ -8,6 +8,7 @@ use zledger_client::api::OutcomeStatus::Settled;
 use zledger_client::api::TransferRequest;
 use zledger_testbed::{ReplicaName, get_default_link_conditions};
 
+use crate::backup::{format_recovery, recover_with_loss};
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const PAYER: &str = "sg:1:1";
@@ -68,7 +69,9 @@ async fn assert_waits_for_voters(cluster: &TestCluster, replica: &ReplicaName, v
     assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
     wait_until("the replica names the missing voters", async || {
         let reason = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
-        reason.is_some_and(|it| it.contains(&format!("voters {voters}")) && it.contains("attested"))
+        reason.is_some_and(|it| {
+            it.contains(&format!("voters {voters}")) && it.contains("region recover")
+        })
     })
     .await;
 }
@@ -104,26 +107,26 @@ async fn check_wait_for_current_disks(rollback: Rollback) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_disks_keep_their_logs()
-{
-    check_false_attestations(Rollback::DataDirectory).await;
+async fn region_that_is_recovered_from_old_disks_accepts_no_write_and_late_disks_keep_their_logs() {
+    check_recovery_from_old_disks(Rollback::DataDirectory).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_resumed_on_false_attestations_of_undetected_rollbacks_accepts_no_write() {
-    check_false_attestations(Rollback::Machine).await;
+async fn region_that_is_recovered_from_undetected_rollbacks_accepts_no_write() {
+    check_recovery_from_old_disks(Rollback::Machine).await;
 }
 
-async fn check_false_attestations(rollback: Rollback) {
+async fn check_recovery_from_old_disks(rollback: Rollback) {
     let cluster = start_cluster().await;
     let (replicas, _) = reboot_with_two_old_disks(&cluster, rollback).await;
     cluster.kill_replicas(&replicas[6..]).await;
-    for replica in &replicas[2..6] {
-        wait_for_value("the replica runs", async || cluster.get_replica_status(replica).await)
-            .await;
-        let config = format!("replicas/sg-{}/server.toml", replica.index);
-        cluster.run_text(&format!("server --config {config} --attest-disk mistaken")).await;
-    }
+    let recovery = format_recovery("sg", "--without 0,1,6");
+    let refusal = cluster.run_failing(&recovery).await;
+    assert!(refusal.contains("fra has seen height"), "{refusal}");
+    // Only the other region knows of the loss, or else the commit indexes beside the keys.
+    let is_detected = refusal.contains("has recorded height");
+    assert_eq!(is_detected, matches!(rollback, Rollback::DataDirectory), "{refusal}");
+    recover_with_loss(&cluster, "sg", "--without 0,1,6").await;
     let client = cluster.get_client("bank-1").with_retries(false);
     let double_spend = build_transfer(PAYER, "sg:1:2", BALANCE);
     wait_until("the write is refused for good", async || {

@@ -9,8 +9,9 @@ use zledger_client::api::OutcomeStatus::{Refunded, Settled};
 use zledger_client::api::{LinkMode, Status, TransferRequest, TreeName};
 use zledger_testbed::ReplicaName;
 
+use crate::backup::{format_recovery, start_replicas};
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, compile_shim,
+    BINARY, TestCluster, assert_failure, assert_outcome, build_transfer, compile_shim,
     wait_for_value, wait_until,
 };
 
@@ -204,37 +205,28 @@ async fn low_disk_space_refuses_only_cross_region_transfers() {
 }
 
 #[tokio::test]
-async fn attested_majority_resumes_after_a_reboot() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
-    let replicas = cluster.topology.list_replicas();
+async fn majority_is_recovered_after_a_reboot_and_stops_no_channel() {
+    let cluster = TestCluster::start(&["sg", "fra"], 3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
     cluster.open_account("sg:1:1", 10).await;
-    let attest =
-        |replica| run_server_command(&cluster, replica, &["--attest-disk", "never restored"]);
-    assert_failure(&attest(&replicas[0]), "already proven");
+    cluster.open_account("fra:1:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 3).await;
     cluster.kill_replicas(&replicas).await;
-    assert_failure(&attest(&replicas[0]), "it must be running");
-
-    for replica in &replicas[..2] {
-        fs::remove_dir_all(cluster.load_config(replica).runtime_directory).unwrap();
-        cluster.controller.restart(replica).await.unwrap();
-    }
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
+    start_replicas(&cluster, &replicas[..2]).await;
     let is_stuck = |status: &Status| {
         status.waiting_for.as_ref().is_some_and(|waiting_for| waiting_for.contains("2 unverified"))
     };
-    for replica in &replicas[..2] {
-        wait_for_status(&cluster, replica, is_stuck).await;
-    }
-    for replica in &replicas[..2] {
-        assert!(attest(replica).status.success());
-    }
-    cluster.controller.wait_until_ready(&replicas[0], TIMEOUT).await.unwrap();
-    wait_until("both attestations are in the chain", async || {
-        let client = cluster.pin_client("auditor", &replicas[0]);
-        let height = client.get_status("sg").await.unwrap().height;
-        let page = client.get_page("sg", TreeName::Blocks, 1, height).await.unwrap();
-        String::from_utf8_lossy(&page).matches("never restored").count() >= 2
-    })
-    .await;
+    wait_for_status(&cluster, &replicas[0], is_stuck).await;
+    let recovery = format_recovery("sg", "--without 2");
+    let refusal = cluster.run_failing(&format!("{recovery} --credential auditor")).await;
+    assert!(refusal.contains("HTTP 403"), "{refusal}");
+    let report = cluster.run_json(&recovery).await;
+    assert_eq!((&report["epoch"], &report["may_have_lost_blocks"]), (&1.into(), &false.into()));
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 2).await;
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 5).await;
+    cluster.restart_replicas(&replicas[2..]).await;
+    assert_eq!(cluster.get_replica_status(&replicas[2]).await.unwrap().epoch, 1);
     cluster.check_invariants().await;
 }
 

@@ -2,6 +2,7 @@
 
 mod ballot;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use raft::StateRole;
@@ -10,8 +11,6 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::ballot::Ballot;
-use super::fork::ReportedCommits;
-use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
@@ -29,10 +28,8 @@ const DRAIN_TICKS: u32 = 2;
 /// leader batches its messages to some of them. The first campaign waits for all.
 const SILENCE_SKEW_TICKS: u32 = 2;
 
-/// An election that rests on an attestation skips a random number of terms. If it repeated a
-/// term that only a silent voter remembers, different entries would pass as equal on its return.
-/// So does one by a recovery quorum, and the first one after a restore, which can be repeated with
-/// the same entry.
+/// An election by a recovery quorum skips a random number of terms. If it repeated a term that only
+/// a silent voter remembers, different entries would pass as equal on its return.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
@@ -44,10 +41,9 @@ pub(super) struct Election {
     /// The incarnations that count toward a recovery quorum in the current pre-vote.
     pub consents: Vec<Sender>,
     ballot: Option<Ballot>,
-    pub restore: RestoreEvidence,
-    pub reported_commits: ReportedCommits,
-    /// Whether the next election may rest on an attestation of this member's disk, or of a voter's.
-    pub is_attested: bool,
+    /// The incarnations of release 0.3 that an operator has attested. They claim to be recovered,
+    /// and only a candidate of that release would mark its election as unproven.
+    excluded_voters: BTreeMap<u8, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -81,10 +77,12 @@ impl Election {
             grants: Default::default(),
             consents: Vec::new(),
             ballot: None,
-            restore: RestoreEvidence::default(),
-            reported_commits: ReportedCommits::default(),
-            is_attested: false,
+            excluded_voters: BTreeMap::new(),
         }
+    }
+
+    pub fn exclude_voter(&mut self, voter: Sender) {
+        self.excluded_voters.insert(voter.member, voter.incarnation);
     }
 
     /// Returns whether messages from `member` are ignored, because it has just disconnected.
@@ -137,7 +135,7 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.get_leader().is_some() {
             self.election.cancel_failover();
-            self.election.restore = RestoreEvidence::default();
+            self.election.excluded_voters.clear();
         }
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
@@ -158,22 +156,11 @@ impl<L: LogSource> Consensus<L> {
             if self.evaluate_pre_vote(&[]).is_none() {
                 return;
             }
-            if self.ends_with_restore() {
-                self.skip_terms();
-            }
             self.run_raft(|raft| raft.become_candidate());
-            if !self.rejoin.is_recovered() || self.election.is_attested {
+            if !self.rejoin.is_recovered() {
                 self.record_electorate(&[]);
             }
         } else {
-            // `report_commit` of a restored voter depends on this log end.
-            if self.ends_with_restore() {
-                for voter in
-                    self.active_configuration.get_voters().without(self.config.member).iter()
-                {
-                    self.report_log_end(voter, self.raft.term);
-                }
-            }
             self.step_raft(eraftpb::Message {
                 msg_type: MessageType::MsgHup,
                 ..Default::default()
@@ -222,15 +209,12 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
-        if self.detect_restore_conflict(sender, last) {
-            return;
-        }
         // This member's own log may have lost that committed entry too.
         let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
         if !self.rejoin.is_recovered() && recorded.is_some_and(|it| last.index < it.min_index) {
             return;
         }
-        if self.find_missing_commit(last).is_some()
+        if self.find_missing_entry(last.into()).is_some()
             || self.rejoin.is_awaiting_creation(self.raft.term)
         {
             return;
@@ -295,7 +279,9 @@ impl<L: LogSource> Consensus<L> {
             self.step_raft(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
             return;
         }
-        if sender.term != term || self.lacks_commit_of(sender.member) || self.is_given_up() {
+        if sender.term != term
+            || self.election.excluded_voters.get(&sender.member) == Some(&sender.incarnation)
+        {
             return;
         }
         if !is_pre_vote {
@@ -326,18 +312,13 @@ impl<L: LogSource> Consensus<L> {
     fn start_vote(&mut self, quorum: PreVoteQuorum) {
         let grants = std::mem::take(&mut self.election.grants);
         let consenting = self.select_consenting(&grants);
-        if matches!(quorum, PreVoteQuorum::Attested | PreVoteQuorum::Consenting { .. })
-            || self.ends_with_restore()
-        {
+        if matches!(quorum, PreVoteQuorum::Consenting { .. }) {
             self.skip_terms();
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         match quorum {
-            // Only attestations prove restored voters. Those of release 0.2 do not report them.
-            PreVoteQuorum::Recovered if self.ends_with_restore() => self.record_electorate(&[]),
             PreVoteQuorum::Recovered => {}
             PreVoteQuorum::AllVoters => self.record_electorate(&grants),
-            PreVoteQuorum::Attested => self.record_electorate(&[]),
             PreVoteQuorum::Consenting { voter_count } => {
                 self.record_electorate(&consenting);
                 self.electorate.recovery_quorum = Some(voter_count);

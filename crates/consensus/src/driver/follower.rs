@@ -36,10 +36,7 @@ impl<L: LogSource> Consensus<L> {
     ) {
         let end_index = previous.index + entries.len() as u64;
         let has_rejoin = self.config.rejoin.is_some();
-        if has_rejoin
-            && let Some(index) = (self.find_committed_conflict(previous, &entries))
-                .or_else(|| self.find_restored_conflict(sender, previous, &entries))
-        {
+        if has_rejoin && let Some(index) = self.find_committed_conflict(previous, &entries) {
             // A deposed leader can have another entry there, but cannot have committed it.
             if index <= commit_index {
                 self.conflict_index.get_or_insert(index);
@@ -70,10 +67,6 @@ impl<L: LogSource> Consensus<L> {
         self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
         if self.is_current_leader(sender) {
             self.send(sender.member, Body::HeartbeatReply { round });
-            let recovery_state = self.rejoin.get_trust_for_leader(sender.term, sender.member);
-            if recovery_state != self.rejoin.get_recovery_state() {
-                self.send(sender.member, Body::UncountedAttestation);
-            }
         }
         self.handle_commit(sender, commit_index);
     }

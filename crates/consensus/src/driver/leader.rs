@@ -31,8 +31,6 @@ pub(super) struct Leadership {
     pub reads: ReadRounds,
     /// Indexed by member, this one included.
     members: Box<[MemberState; 256]>,
-    /// The commit index at the last check-quorum, if attestations would have advanced it.
-    blocked_commit_index: Option<u64>,
 }
 
 impl Leadership {
@@ -48,8 +46,6 @@ pub(super) struct MemberState {
     /// reports in another term says nothing about its acknowledgements in this one.
     identity: Option<(u64, RecoveryState)>,
     has_rejoin_entry: bool,
-    /// Whether the incarnation has reported an attestation that counts only in a new election.
-    is_attested: bool,
     announced_commit_index: u64,
     /// raft-rs retransmits on every heartbeat reply. This limits it to the periodic heartbeats.
     may_retransmit: bool,
@@ -146,7 +142,6 @@ impl<L: LogSource> Consensus<L> {
             term_start_index: self.raft.raft_log.last_index(),
             reads: ReadRounds::default(),
             members: Box::new([MemberState::default(); 256]),
-            blocked_commit_index: None,
         });
         self.election.cancel_failover();
         self.mark_recovering_election();
@@ -159,35 +154,10 @@ impl<L: LogSource> Consensus<L> {
     /// Ticks raft-rs, after applying the quorum rule to the check-quorum that the tick would run.
     pub(super) fn tick_leader(&mut self) {
         let is_check_due = self.raft.election_elapsed + 1 >= self.raft.election_timeout();
-        if is_check_due
-            && (self.find_quorum_value(1, |_, peer| peer.recent_active.into()) == 0
-                || self.detect_blocked_commit())
-        {
+        if is_check_due && self.find_quorum_value(1, |_, peer| peer.recent_active.into()) == 0 {
             self.step_down();
         } else {
             self.run_raft(|raft| _ = raft.tick());
-        }
-    }
-
-    /// Returns whether nothing has committed since the last check-quorum, although a quorum with the
-    /// attested members held more entries at both. A voter with a stalled disk passes check-quorum,
-    /// and would prevent both their rejoin and the election in which they count.
-    fn detect_blocked_commit(&mut self) -> bool {
-        let commit_index = self.raft.raft_log.committed;
-        let find_held_index = |counts_attested| {
-            let get_matched = |_: &MemberState, progress: &Progress| progress.matched;
-            self.find_counted_value(self.marked_index, get_matched, counts_attested)
-        };
-        let is_blocked = find_held_index(true) > find_held_index(false).max(commit_index);
-        let Some(leadership) = &mut self.leadership else { return false };
-        let blocked_index = is_blocked.then_some(commit_index);
-        std::mem::replace(&mut leadership.blocked_commit_index, blocked_index) == blocked_index
-            && is_blocked
-    }
-
-    pub(super) fn handle_uncounted_attestation(&mut self, sender: Sender) {
-        if let Some(state) = self.register_reply(sender) {
-            state.is_attested = true;
         }
     }
 
@@ -351,17 +321,6 @@ impl<L: LogSource> Consensus<L> {
         own_value: u64,
         get_peer_value: impl Fn(&MemberState, &Progress) -> u64,
     ) -> u64 {
-        self.find_counted_value(own_value, get_peer_value, false)
-    }
-
-    /// Like [`Self::find_quorum_value`]. With `counts_attested`, every attested peer counts as
-    /// proven, so the result must neither commit an entry nor confirm a read.
-    fn find_counted_value(
-        &self,
-        own_value: u64,
-        get_peer_value: impl Fn(&MemberState, &Progress) -> u64,
-        counts_attested: bool,
-    ) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
         let find_in_group = |voters: MemberMask| {
             let mut values = [(0, RecoveryState::DataLost); MAX_MEMBER_COUNT as usize];
@@ -373,11 +332,7 @@ impl<L: LogSource> Consensus<L> {
                         self.get_counted_recovery_state(voter, self.rejoin.get_identity()),
                     );
                 } else if let Some(identity) = state.identity {
-                    let recovery_state = if counts_attested && state.is_attested {
-                        RecoveryState::Recovered
-                    } else {
-                        self.get_counted_recovery_state(voter, identity)
-                    };
+                    let recovery_state = self.get_counted_recovery_state(voter, identity);
                     *value = (get_peer_value(state, self.get_progress(voter)), recovery_state);
                 }
             }

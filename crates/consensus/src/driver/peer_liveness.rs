@@ -3,7 +3,9 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, MemberMask, Message, RecoveryState, RejoinWait};
+use crate::{
+    DiskOrigin, LogSource, MemberMask, Message, RecoveryState, RejoinWait, get_epoch_number,
+};
 
 /// A majority is unreachable after this many heartbeat intervals without its messages.
 const ISOLATION_HEARTBEAT_COUNT: u64 = 4;
@@ -85,8 +87,7 @@ impl<L: LogSource> Consensus<L> {
     fn announce_peer_liveness(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.heartbeat_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
-            let peers = self.list_peers().collect::<MemberMask>() | self.list_uncompared_members();
-            for peer in peers.iter() {
+            for peer in self.list_peers() {
                 self.send(peer, Body::Announcement);
             }
         }
@@ -126,18 +127,13 @@ impl<L: LogSource> Consensus<L> {
             || self.get_reachable_recovery_state(member).is_some()
     }
 
-    /// Returns whether `member` is running, or this one has not run for long enough to tell.
-    pub(super) fn may_be_running(&self, member: u8) -> bool {
-        self.tick_count <= self.get_presence_timeout_ticks() || self.is_running(member)
-    }
-
     fn get_presence_timeout_ticks(&self) -> u64 {
         3 * u64::from(self.config.election_ticks)
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
-        if let Some(wait) = self.get_restore_wait().or_else(|| self.get_fork_wait()) {
-            return Some(wait);
+        if self.is_sealed() {
+            return Some(RejoinWait::EpochStart(get_epoch_number(self.config.epoch.id)));
         }
         if self.rejoin.is_recovered() {
             return None;
@@ -157,21 +153,17 @@ impl<L: LogSource> Consensus<L> {
         let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_recovery_state).collect();
-        let attestation_count = self.count_missing_proven(get_recovery_state);
-        let learners = self.list_uncompared_learners();
-        if learners.count_members() > 0 && attestation_count > 0 {
-            return RejoinWait::Learners { learners, voters: unreachable, attestation_count };
-        }
-        if unreachable.count_members() > 0 && attestation_count > 0 {
-            return RejoinWait::Voters { reachable, unreachable, attestation_count };
+        if unreachable.count_members() > 0 && self.count_missing_proven(get_recovery_state) > 0 {
+            let recovery_quorum = self.recovery_quorum.map(|it| it.voter_count);
+            return RejoinWait::Voters { reachable, unreachable, recovery_quorum };
         }
         match self.count_missing(get_recovery_state) {
             0 => (self.config.rejoin.and_then(|it| it.recorded_voters))
                 .filter(|it| self.raft.raft_log.last_index() < it.min_index)
                 .map(|it| RejoinWait::RecordedSet(it.min_index))
-                .or_else(|| self.find_own_missing_commit().map(RejoinWait::RecordedCommit))
+                .or_else(|| self.find_own_missing_entry().map(RejoinWait::RecordedCommit))
                 .unwrap_or(RejoinWait::Election),
-            missing_count => RejoinWait::Members { reachable, missing_count },
+            _ => RejoinWait::Members { reachable },
         }
     }
 }

@@ -31,7 +31,7 @@ impl<L: LogSource> Consensus<L> {
         // Counting only durable entries keeps the commit index valid if this batch is torn.
         let commit_index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         let is_admitted = self.rejoin.is_admitted_by(commit_index);
-        let is_frozen = self.rejoin.get_lasting_trust() == RecoveryState::DataLost && !is_admitted;
+        let is_frozen = self.rejoin.get_recovery_state() == RecoveryState::DataLost && !is_admitted;
         let commit_index = if is_frozen { previous.commit_index } else { commit_index };
         let hard_state = HardState {
             term: self.raft.term,

@@ -73,15 +73,15 @@ impl<L: LogSource> Consensus<L> {
             .with_recovery_quorum(voter_count)
     }
 
-    /// A member does not consent at the group's creation, until a restore's entry is committed, or
+    /// A member does not consent at the group's creation, until its epoch has committed an entry, or
     /// if it knows that its disk is an old copy.
     fn get_consent(&self) -> Option<RecoveryQuorum> {
         self.recovery_quorum.filter(|it| {
             self.tick_count >= it.timeout_ticks
                 && self.raft.raft_log.committed > 0
                 && self.rejoin.get_recovery_state() != RecoveryState::DataLost
-                && self.find_uncommitted_restore().is_none()
-                && self.find_own_missing_commit().is_none()
+                && self.get_position(self.raft.raft_log.committed).term >= self.config.epoch.id
+                && self.find_own_missing_entry().is_none()
                 && self.find_missing_voters().is_none()
         })
     }

@@ -6,15 +6,13 @@
 //!
 //! A voter refuses a candidate with an older log, so the newest log wins. A voter that is behind
 //! cannot lead, and is not waited for. The wait has no timeout, because a silent voter may have the
-//! only current disk. After a restore, so may a learner. The only exception is a
+//! only current disk. The only exception is a
 //! [recovery quorum](super::recovery_quorum).
 
 use bytes::Bytes;
-use raft::StateRole;
 
 use super::{Consensus, Sender};
-use crate::message::Position;
-use crate::{LogSource, MemberMask, RecordedCommit, RecordedVoters, RecoveryState, Resumption};
+use crate::{LogPosition, LogSource, MemberMask, RecordedVoters, RecoveryState, Resumption};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -40,50 +38,41 @@ pub(super) enum PreVoteQuorum {
     Consenting {
         voter_count: u8,
     },
-    /// A proven quorum with an attested member. If the statement was false, a voter may hold
-    /// entries and terms that no granting one remembers.
-    Attested,
 }
 
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
-        if self.must_postpone_restore() || self.find_own_missing_commit().is_some() {
+        if self.find_own_missing_entry().is_some() {
             return None;
         }
         let get_recovery_state = |member| Some(self.find_grant(grants, member)?.1);
         if self.count_missing_proven(get_recovery_state) == 0 {
-            let is_attested = self.election.is_attested;
-            return Some(if is_attested {
-                PreVoteQuorum::Attested
-            } else {
-                PreVoteQuorum::Recovered
-            });
+            return Some(PreVoteQuorum::Recovered);
         }
         let is_unanimous = self.list_required_voters().iter().all(|voter| {
             get_recovery_state(voter).is_some()
                 || self.get_reachable_recovery_state(voter) == Some(RecoveryState::DataLost)
         });
-        let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
-        if is_complete && self.count_missing(get_recovery_state) == 0 {
+        if is_unanimous && self.count_missing(get_recovery_state) == 0 {
             return Some(PreVoteQuorum::AllVoters);
         }
         let voter_count = self.find_recovery_quorum(grants)?;
         Some(PreVoteQuorum::Consenting { voter_count })
     }
 
-    /// Returns the index of the recorded commit, if it keeps this member from voting for a log that
-    /// ends at `last`. An attestation overrides the record.
-    pub(super) fn find_missing_commit(&self, last: Position) -> Option<u64> {
-        let recorded = self.config.rejoin?.recorded_commit?;
-        let is_missing = recorded > RecordedCommit { term: last.term, index: last.index };
-        (is_missing && self.rejoin.get_recovery_state() == RecoveryState::Unverified)
-            .then_some(recorded.index)
+    /// Returns the index of the epoch's base or of the recorded commit, if it keeps this member from
+    /// voting for a log that ends at `last`.
+    pub(super) fn find_missing_entry(&self, last: LogPosition) -> Option<u64> {
+        let recorded = (self.config.rejoin.and_then(|it| it.recorded_commit))
+            .filter(|_| self.rejoin.get_recovery_state() == RecoveryState::Unverified);
+        let required = self.config.epoch.start.base.max(recorded.unwrap_or_default());
+        (required > last).then_some(required.index)
     }
 
-    /// Applies [`Self::find_missing_commit`] to this member's own log.
-    pub(super) fn find_own_missing_commit(&self) -> Option<u64> {
-        self.find_missing_commit(self.get_position(self.raft.raft_log.last_index()))
+    /// Applies [`Self::find_missing_entry`] to this member's own log.
+    pub(super) fn find_own_missing_entry(&self) -> Option<u64> {
+        self.find_missing_entry(self.get_log_end())
     }
 
     /// Like [`Self::count_missing`], but counts unverified members as behind.
@@ -98,7 +87,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Returns the voters that an election without a proven quorum waits for. An old log may lack
-    /// the configuration that added some of them. A proven one lacks it only if a restore gave it up.
+    /// the configuration that added some of them. A proven one lacks it only if a recovery gave it up.
     pub(super) fn list_required_voters(&self) -> MemberMask {
         self.active_configuration.get_voters() | self.find_missing_voters().unwrap_or_default()
     }
@@ -107,7 +96,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn find_missing_voters(&self) -> Option<MemberMask> {
         let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
         let RecordedVoters { min_index, voters } = self.config.rejoin?.recorded_voters?;
-        (!self.rejoin.has_lasting_proof() && index < min_index).then_some(voters)
+        (!self.rejoin.is_recovered() && index < min_index).then_some(voters)
     }
 
     /// Makes the unverified incarnations of `grants`, and this one, count in the current term.
@@ -153,47 +142,6 @@ impl<L: LogSource> Consensus<L> {
         if self.electorate.term == self.raft.term {
             self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());
         }
-    }
-
-    /// An attestation counts until a leader has committed the second entry of its term, which is the
-    /// mark of an unproven election. One that fails earlier may leave no mark. Under a leader that
-    /// may not count the attestation, it remains until this member has rejoined.
-    pub(super) fn expire_attestation(&mut self) {
-        let previous_index = self.raft.raft_log.committed.saturating_sub(1);
-        if self.election.is_attested
-            && let Some(leader) = self.get_leader()
-            && self.get_position(previous_index).term == self.raft.term
-            && self.rejoin.get_trust_for_leader(self.raft.term, leader)
-                == self.rejoin.get_recovery_state()
-        {
-            self.election.is_attested = false;
-            if self.rejoin.is_recovered() {
-                self.rejoin.mark_recovered();
-            }
-        }
-    }
-
-    /// Takes the notice of a voter whose grant in `term` may rest on an attestation.
-    pub(super) fn handle_attestation_notice(&mut self, term: u64) {
-        self.election.is_attested = true;
-        if term == self.raft.term {
-            self.restart_unmarked_election();
-        }
-    }
-
-    /// Starts a new campaign if an attested member could count in this member's current term, whose
-    /// election is not marked. That follows a handover, or a pause or an attestation after the
-    /// pre-vote. Returns whether it did.
-    pub(super) fn restart_unmarked_election(&mut self) -> bool {
-        let must_restart = self.election.is_attested
-            && (self.is_candidate() || self.raft.state == StateRole::Leader)
-            && self.electorate.term != self.raft.term;
-        if must_restart {
-            self.withdraw_candidacy();
-            self.step_down();
-            self.start_campaign();
-        }
-        must_restart
     }
 
     /// Appends [`Resumption::Confirmed`], if this member is the leader.

@@ -69,13 +69,11 @@ pub struct Member {
     pub disk: SharedDisk,
     pub watermark: Option<Watermark>,
     pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
-    pub recorded_commit: Option<zledger_consensus::RecordedCommit>,
+    pub recorded_commit: Option<zledger_consensus::LogPosition>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
     /// The range of the extra steps that a sync takes. It covers the batches issued before its start.
     pub sync_steps: Option<RangeInclusive<u64>>,
-    /// Whether the group has given up the member's entries, so that the checker must not see them.
-    pub is_unchecked: bool,
 }
 
 impl Member {
@@ -89,7 +87,6 @@ impl Member {
             process: None,
             is_sync_stalled: false,
             sync_steps: None,
-            is_unchecked: false,
         }
     }
 }
@@ -275,7 +272,13 @@ impl Cluster {
         process.next_read_id += 1;
     }
 
+    /// Drops a packet between members that are now in different epochs.
     pub fn deliver_packet(&mut self, Packet { from, to, message }: Packet) {
+        let find_epoch_id =
+            |it: u8| Some(self.members.get(usize::from(it))?.disk.0.borrow().epoch.id);
+        if find_epoch_id(from).is_some_and(|id| Some(id) != find_epoch_id(to)) {
+            return;
+        }
         if let Some(Member { process: Some(process), .. }) = self.members.get_mut(usize::from(to)) {
             process.consensus.handle_message(from, message);
         }
@@ -358,7 +361,7 @@ impl Cluster {
 
     fn create_process(&mut self, member: u8) -> Process {
         let Member { disk, watermark, .. } = &self.members[usize::from(member)];
-        let Disk { origin, hard_state, .. } = *disk.0.borrow();
+        let Disk { origin, hard_state, epoch, .. } = *disk.0.borrow();
         let last_index = disk.0.borrow().entries.len() as u64;
         let incarnation = self.random.random();
         let config = Config {
@@ -370,6 +373,7 @@ impl Cluster {
             max_inflight_messages: self.options.max_inflight_messages,
             cache_bytes: self.options.cache_bytes,
             seed: self.random.random(),
+            epoch,
             rejoin: self.options.tolerated_rollbacks.map(|tolerated_rollbacks| RejoinConfig {
                 incarnation,
                 watermark: *watermark,
@@ -429,8 +433,7 @@ impl Cluster {
         member.watermark = output.watermark.or(member.watermark);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
-        if let Some(index) = process.consensus.get_conflict_index().filter(|_| !member.is_unchecked)
-        {
+        if let Some(index) = process.consensus.get_conflict_index() {
             self.checker.report_conflict(index);
         }
         if status.is_leader {
@@ -450,9 +453,7 @@ impl Cluster {
         for entry in batches.flatten() {
             process.applied_index += 1;
             assert_eq!(entry.index, process.applied_index);
-            if !member.is_unchecked {
-                self.checker.check_applied(entry);
-            }
+            self.checker.check_applied(entry);
         }
         for (to, message) in output.messages {
             self.transmit_packet(Packet { from, to, message });

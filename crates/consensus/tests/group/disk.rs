@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 
-use zledger_consensus::{DiskOrigin, Entry, HardState, LogSource, RecordedCommit, WriteBatch};
+use zledger_consensus::{DiskOrigin, Entry, Epoch, HardState, LogPosition, LogSource, WriteBatch};
 
 #[derive(Clone)]
 pub struct Disk {
     pub origin: DiskOrigin,
+    pub epoch: Epoch,
     pub hard_state: HardState,
     pub entries: Vec<Entry>,
     pub read_byte_count: usize,
@@ -17,8 +18,8 @@ pub struct Disk {
 
 impl Disk {
     pub fn format(origin: DiskOrigin) -> Self {
-        let hard_state = HardState::default();
-        Self { origin, hard_state, entries: Vec::new(), read_byte_count: 0, is_unreadable: false }
+        let (epoch, hard_state, entries) = Default::default();
+        Self { origin, epoch, hard_state, entries, read_byte_count: 0, is_unreadable: false }
     }
 
     pub fn write(&mut self, batch: WriteBatch) {
@@ -31,9 +32,9 @@ impl Disk {
         assert!(self.hard_state.commit_index <= self.entries.len() as u64);
     }
 
-    pub fn find_last_commit(&self) -> Option<RecordedCommit> {
+    pub fn find_last_commit(&self) -> Option<LogPosition> {
         let entry = &self.entries[self.hard_state.commit_index.checked_sub(1)? as usize];
-        Some(RecordedCommit { term: entry.term, index: entry.index })
+        Some(LogPosition { term: entry.term, index: entry.index })
     }
 
     fn check_readable(&self) -> io::Result<()> {

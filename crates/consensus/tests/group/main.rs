@@ -1,9 +1,9 @@
 //! Tests of whole groups of the real driver, on a virtual clock, network and disk.
 
-mod attestation;
 mod checker;
 mod cluster;
 mod disk;
+mod epochs;
 mod failover;
 mod malformed;
 mod membership;
@@ -13,7 +13,6 @@ mod recorded_commit;
 mod recovery_quorum;
 mod rejoin;
 mod replication;
-mod restore;
 mod slow_disks;
 mod voter_wait;
 

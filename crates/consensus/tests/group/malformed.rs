@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, Options, Packet};
 fn invalid_parameters_are_named_in_the_error() {
     let disk = Cluster::format(Options::new(1)).get_member(0).disk.clone();
     let valid = Config {
+        epoch: Default::default(),
         member: 0,
         member_count: 3,
         heartbeat_ticks: 1,

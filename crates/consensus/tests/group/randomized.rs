@@ -315,7 +315,7 @@ impl Simulation {
         }
     }
 
-    /// Ends all faults and requires progress. The operator attests the intact disks only if a
+    /// Ends all faults and requires progress. The operator starts an epoch only if a
     /// member reports that the whole group is not a quorum.
     fn assert_recovery(&mut self) {
         let cluster = &mut self.cluster;
@@ -346,26 +346,22 @@ impl Simulation {
         {
             cluster.run_ticks(recovery_ticks);
         }
+        let mut needs_recovery = false;
         for member in cluster.list_members() {
-            if let Some(RejoinWait::Members { reachable, .. }) =
-                cluster.get_status(member).rejoin_wait
+            if let Some(RejoinWait::Members { reachable }) = cluster.get_status(member).rejoin_wait
                 && self.corruption[usize::from(member)] == Corruption::Intact
             {
                 assert!(reachable.data_lost_count > 0, "{:?}", cluster.options);
                 assert!(self.corruption.iter().any(|corruption| *corruption != Corruption::Intact));
-                cluster.get_process(member).consensus.attest_disk();
+                needs_recovery = true;
             }
         }
         // A member with an outdated configuration cannot tell whether the latest one has a quorum.
         let has_corruption =
             self.corruption.iter().any(|corruption| *corruption != Corruption::Intact);
-        if self.changes_voters && has_corruption && cluster.find_leader().is_none() {
-            for (member, _) in (0..)
-                .zip(&self.corruption)
-                .filter(|(_, corruption)| **corruption == Corruption::Intact)
-            {
-                cluster.get_process(member).consensus.attest_disk();
-            }
+        needs_recovery |= self.changes_voters && has_corruption;
+        if needs_recovery && cluster.find_leader().is_none() {
+            cluster.recover_members(&cluster.list_members());
         }
         cluster.assert_convergence();
     }
@@ -418,7 +414,7 @@ fn recovery_quorum_is_safe_and_live_with_two_undetectable_rollbacks() {
         for seed in get_seeds() {
             let mut simulation = Simulation::with_recovery_quorum(seed, member_count, 2);
             simulation.run_faults();
-            // Without an attestation, only a recovery quorum skips this many terms.
+            // Only a recovery quorum skips this many terms.
             let last_term = simulation.cluster.checker.leaders.keys().last();
             resumed_seed_count += usize::from(last_term.is_some_and(|&term| term > 1 << 10));
             simulation.assert_recovery();

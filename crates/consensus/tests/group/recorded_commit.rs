@@ -1,6 +1,6 @@
 //! Rollbacks that only the commit recorded outside the data directory shows.
 
-use zledger_consensus::{RecordedCommit, RecoveryState, RejoinWait};
+use zledger_consensus::{LogPosition, RecoveryState, RejoinWait};
 
 use crate::cluster::{Cluster, Options};
 
@@ -13,7 +13,7 @@ fn restore_disks(options: Options, restored: &[u8], lagging: &[u8]) -> Cluster {
     cluster.crash_members(lagging);
     (0..3).for_each(|_| _ = cluster.commit_proposal());
     let last = cluster.checker.committed.last().unwrap();
-    let recorded = RecordedCommit { term: last.term, index: last.index };
+    let recorded = LogPosition { term: last.term, index: last.index };
     cluster.cut_power(&cluster.list_members());
     for (member, disk) in backups {
         cluster.replace_disk(member, disk);
@@ -52,11 +52,10 @@ fn group_does_not_resume_if_no_disk_has_the_recorded_commit() {
 }
 
 #[test]
-fn attestations_of_a_majority_override_the_recorded_commit() {
+fn recovery_declares_the_loss_of_the_recorded_commit() {
     let mut cluster = restore_disks(Options::new(3), &[0, 1, 2], &[]);
-    cluster.get_process(0).consensus.attest_disk();
     cluster.assert_leaderless();
-    cluster.get_process(1).consensus.attest_disk();
+    assert!(cluster.recover_members(&[0, 1]));
     cluster.wait_until(|cluster| cluster.find_leader().is_some());
 }
 
@@ -66,7 +65,7 @@ fn marker_does_not_prove_a_disk_that_lacks_the_recorded_commit() {
     cluster.crash_members(&[0]);
     let index = cluster.get_disk(0).entries.len() as u64 + 1;
     let term = cluster.get_disk(0).hard_state.term;
-    cluster.get_member(0).recorded_commit = Some(RecordedCommit { term, index });
+    cluster.get_member(0).recorded_commit = Some(LogPosition { term, index });
     cluster.start_members(&[0]);
     assert_eq!(cluster.get_process(0).consensus.get_recovery_state(), RecoveryState::Unverified);
 }

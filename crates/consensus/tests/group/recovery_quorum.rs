@@ -1,8 +1,6 @@
 //! Elections without a silent voter, in a group that has a recovery quorum.
 
-use zledger_consensus::{
-    DiskOrigin, Entry, RecordedVoters, RecoveryQuorum, Resumption, TERMS_PER_RESTORE,
-};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryQuorum, Resumption};
 
 use crate::checker::Violation;
 use crate::cluster::{Cluster, Options};
@@ -66,24 +64,19 @@ fn creation_needs_every_voter() {
 }
 
 #[test]
-fn restored_log_needs_every_voter_until_the_restore_is_committed() {
-    // The first leader after the restore may have appended an entry before the power cut.
-    for terms in [&[TERMS_PER_RESTORE][..], &[TERMS_PER_RESTORE, TERMS_PER_RESTORE + 1]] {
-        let mut cluster = start_and_cut_power(7);
-        let mut disk = cluster.get_disk(0).clone();
-        for &term in terms {
-            let index = disk.entries.len() as u64 + 1;
-            disk.entries.push(Entry { index, term, payload: "block".into(), ..Entry::default() });
-        }
-        cluster.list_members().into_iter().for_each(|it| cluster.replace_disk(it, disk.clone()));
-        cluster.start_members(&SURVIVORS);
-        assert_no_resumption(&mut cluster);
-        cluster.start_members(&[0]);
-        cluster.assert_convergence();
-        cluster.cut_power(&cluster.list_members());
-        cluster.start_members(&SURVIVORS);
-        cluster.assert_convergence();
-    }
+fn epoch_needs_every_voter_until_it_has_committed_an_entry() {
+    let mut cluster = Cluster::start(create_options(7));
+    cluster.recover_members(&cluster.list_members());
+    // The members store the epoch's term.
+    cluster.run_ticks(1);
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&SURVIVORS);
+    assert_no_resumption(&mut cluster);
+    cluster.start_members(&[0]);
+    cluster.assert_convergence();
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&SURVIVORS);
+    cluster.assert_convergence();
 }
 
 #[test]

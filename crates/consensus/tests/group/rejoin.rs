@@ -38,7 +38,7 @@ fn restored_disk_cannot_elect_a_leader_that_lacks_committed_entries() {
         let unreachable = stopped.iter().copied().collect();
         let (data_lost_count, unverified_count) = (has_watermark.into(), (!has_watermark).into());
         let reachable = Tally { recovered_count: 3, unverified_count, data_lost_count };
-        let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 1 };
+        let expected = RejoinWait::Voters { reachable, unreachable, recovery_quorum: None };
         assert_eq!(cluster.get_status(restored).rejoin_wait, Some(expected));
         cluster.start_members(&stopped[..1]);
         cluster.assert_convergence();
@@ -77,18 +77,6 @@ fn new_group_and_power_cut_require_every_voter() {
             cluster.cut_power(&members);
         }
     }
-}
-
-#[test]
-fn attestation_of_every_disk_lets_a_majority_resume() {
-    let mut cluster = Cluster::start(Options::new(7));
-    cluster.cut_power(&cluster.list_members());
-    cluster.start_members(&[0, 1, 2, 3]);
-    for member in 0..4 {
-        cluster.assert_leaderless();
-        cluster.get_process(member).consensus.attest_disk();
-    }
-    cluster.assert_convergence();
 }
 
 #[test]

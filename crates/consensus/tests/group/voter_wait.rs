@@ -1,8 +1,6 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{
-    DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, Resumption, Urgency,
-};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, Resumption};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -51,7 +49,7 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         cluster.run_ticks(LONG_WAIT_TICKS);
         let unreachable = lost.iter().copied().collect();
         let reachable = intact.iter().map(|_| RecoveryState::Unverified).collect();
-        let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 4 };
+        let expected = RejoinWait::Voters { reachable, unreachable, recovery_quorum: None };
         assert_eq!(cluster.get_status(0).rejoin_wait, (!lost.is_empty()).then_some(expected));
         lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
         cluster.start_members(lost);
@@ -134,17 +132,17 @@ fn paused_leader_does_not_commit_with_two_disks_that_forgot_its_successor() {
 }
 
 #[test]
-fn member_that_starts_after_false_attestations_keeps_its_committed_entries_and_reports_the_conflict()
+fn member_that_starts_after_a_recovery_from_old_disks_keeps_its_committed_entries_and_reports_the_conflict()
  {
     for seed in 0..20 {
         let mut cluster = restore_two_disks(seed);
         cluster.start_members(&[2, 3, 4, 5, 6]);
-        (2..7).for_each(|member| cluster.get_process(member).consensus.attest_disk());
+        cluster.recover_members(&[2, 3, 4, 5, 6]);
         // The new log is shorter or longer than the lost one.
         (0..=seed % 2 * 20).for_each(|_| _ = cluster.commit_proposal());
         let commit_index = cluster.get_disk(0).hard_state.commit_index;
         let entries = cluster.get_disk(0).entries.clone();
-        cluster.start_members(&[0]);
+        cluster.join_epoch(0);
         cluster
             .wait_until(|cluster| cluster.get_process(0).consensus.get_conflict_index().is_some());
         let index = cluster.get_process(0).consensus.get_conflict_index().unwrap();
@@ -164,93 +162,6 @@ fn member_that_recorded_added_voters_refuses_a_candidate_that_missed_them() {
     (0..2).for_each(|member| cluster.get_member(member).recorded_voters = Some(recorded));
     cluster.start_members(&[0, 1, 2]);
     cluster.assert_leaderless();
-}
-
-/// Returns a group of 7 after a power cut, in which 6 is gone and 0 to 3 are attested.
-fn attest_majority(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
-    cluster.cut_power(&cluster.list_members());
-    cluster.start_members(&[0, 1, 2, 3, 4, 5]);
-    (0..4).for_each(|member| cluster.get_process(member).consensus.attest_disk());
-    cluster
-}
-
-#[test]
-fn election_by_attested_voters_is_marked_whoever_wins_it() {
-    let mut leaders = Vec::new();
-    for seed in 0..20 {
-        let mut cluster = attest_majority(seed);
-        cluster.assert_convergence();
-        leaders.extend(cluster.find_leader());
-        // The first mark is that of the group's creation.
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
-        cluster.crash_members(&[cluster.find_leader().unwrap()]);
-        cluster.assert_convergence();
-        assert_eq!(list_resumptions(&cluster).len(), 2, "seed {seed}: a failover was marked");
-    }
-    assert!(leaders.iter().any(|&leader| leader >= 4), "{leaders:?}");
-}
-
-#[test]
-fn election_by_attested_voters_is_marked_if_the_first_leader_replicates_nothing() {
-    for seed in 0..10 {
-        let mut cluster = attest_majority(seed);
-        cluster.get_process(4).consensus.attest_disk();
-        cluster.wait_until(|cluster| cluster.find_leader().is_some());
-        let (leader, _) = cluster.get_roles();
-        for _ in 0..u64::from(cluster.options.election_ticks) / 2 * STEPS_PER_TICK {
-            for packets in cluster.network.values_mut() {
-                packets.retain(|it| it.message.get_urgency() != Urgency::Quorum);
-            }
-            cluster.run_step();
-        }
-        cluster.network.clear();
-        cluster.crash_members(&[leader]);
-        cluster.assert_convergence();
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
-    }
-}
-
-#[test]
-fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
-    let mut cluster = Cluster::start(Options::new(3));
-    cluster.cut_power(&cluster.list_members());
-    cluster.start_members(&[0, 1]);
-    cluster.get_process(0).consensus.attest_disk();
-    cluster.run_ticks(1);
-    cluster.crash_members(&[0]);
-    cluster.start_members(&[0]);
-    cluster.get_process(1).consensus.attest_disk();
-    cluster.assert_leaderless();
-
-    cluster.get_process(0).consensus.attest_disk();
-    cluster.assert_convergence();
-    cluster.crash_members(&[0, 1]);
-    cluster.start_members(&[0, 1]);
-    cluster.assert_convergence();
-}
-
-#[test]
-fn election_by_an_attested_empty_disk_is_marked() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
-        cluster.crash_members(&[2]);
-        cluster.replace_disk(1, Disk::format(DiskOrigin::Replaced));
-        cluster.crash_members(&[0]);
-        cluster.start_members(&[1]);
-        cluster.get_process(1).consensus.attest_disk();
-        // The attestation must reach the candidate with a grant, and not in a campaign of its own.
-        cluster.start_members(&[0]);
-        cluster.wait_until(|cluster| {
-            for packets in cluster.network.values_mut() {
-                packets.retain(|it| it.from == 0 || it.message.create_abstention(0, 0).is_none());
-            }
-            cluster.find_leader().is_some()
-        });
-        cluster.assert_convergence();
-        let marks = list_resumptions(&cluster);
-        assert_eq!(marks, [Resumption::Unconfirmed; 2], "marks of the election, seed {seed}");
-    }
 }
 
 #[test]

@@ -291,8 +291,9 @@ fn deposed_leader_of_the_destination_confirms_no_head() {
     restore_with_fence(&mut cluster, backup_height);
     let current = std::mem::replace(&mut cluster.regions[1], deposed);
     cluster.network.heal_links();
-    cluster.run_until(10_000, |it| it.regions[RESTORED].gateway.is_head_accepted_by_peers());
-    cluster.run_for(5000);
+    cluster.run_for(15_000);
+    let is_accepted = cluster.regions[RESTORED].gateway.is_head_accepted_by_peers();
+    assert!(!is_accepted, "the wait of the writes has ended");
     assert!(needs_confirmation(&cluster), "the credited hold can be cancelled");
 
     cluster.regions[1] = current;
@@ -310,4 +311,5 @@ fn head_is_confirmed_once_the_destination_has_committed_its_record() {
     cluster.run_until(10_000, |it| !needs_confirmation(it));
     let recorded_head = cluster.regions[1].view.peers[RESTORED].recorded_head.as_ref();
     assert!(recorded_head.unwrap().head.height() > height);
+    cluster.run_until(10_000, |it| it.regions[RESTORED].gateway.is_head_accepted_by_peers());
 }

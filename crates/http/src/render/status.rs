@@ -40,6 +40,7 @@ impl Renderer {
             role: if is_leader { api::ReplicaRole::Leader } else { api::ReplicaRole::Follower },
             leader: status.leader,
             leader_url,
+            epoch: status.epoch,
             term: status.term,
             height: status.height,
             members: status.members,

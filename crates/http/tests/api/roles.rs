@@ -103,6 +103,7 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/member-sets", None, &CREDENTIALS[..6]),
         ("/v1/admin/enrollments", Some(json!("")), &["operator"]),
         ("/v1/admin/commands", Some(command), &["operator"]),
+        ("/v1/admin/recovery", Some(json!("")), &["operator"]),
         ("/v1/admin/settings", None, &["operator", "auditor"]),
         (
             "/v1/admin/commands/00000000-0000-0000-0000-000000000001/link",

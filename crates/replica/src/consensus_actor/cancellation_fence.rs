@@ -15,7 +15,7 @@ pub(super) struct FenceTracker {
     /// False during the elections at a region's creation, which are never proven.
     has_blocks: bool,
     /// The last unproven election, until a block follows it. From version 4 on, that block is the
-    /// fence. The entry of a restore has its own.
+    /// fence. An epoch's first block has its own.
     unfenced_height: Option<u64>,
 }
 
@@ -48,12 +48,8 @@ impl ConsensusActor {
         if executed_height < election_height {
             return false;
         }
-        let region = self.context.region();
-        let peers = self.context.genesis.region_ids().filter(|&peer| peer != region);
-        let commands: Vec<_> =
-            peers.map(|peer| Command::Control(Control::SetHeadConfirmed(peer, false))).collect();
-        let version = self.context.history.get_view().administration.protocol_version;
-        if version < ProtocolVersion::V4 || commands.is_empty() {
+        let commands = self.list_fence_commands();
+        if commands.is_empty() {
             return true;
         }
         // An entry that is not executed yet may be the fence.
@@ -66,5 +62,13 @@ impl ConsensusActor {
             self.consensus.propose(Block { commands, ..Block::default() }.encode().into());
         }
         false
+    }
+
+    /// Returns no command below protocol version 4, which has no cancellation.
+    pub(super) fn list_fence_commands(&self) -> Vec<Command> {
+        let version = self.context.history.get_view().administration.protocol_version;
+        let peers = (self.context.genesis.region_ids())
+            .filter(|&peer| peer != self.context.region() && version >= ProtocolVersion::V4);
+        peers.map(|peer| Command::Control(Control::SetHeadConfirmed(peer, false))).collect()
     }
 }

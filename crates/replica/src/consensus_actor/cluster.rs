@@ -1,4 +1,4 @@
-//! Keeps the consensus messages of [another cluster](crate::cluster_id) from this replica's log.
+//! Keeps the consensus messages of [another cluster or epoch](crate::cluster_id) from this replica's log.
 
 use std::io;
 
@@ -48,7 +48,7 @@ impl ConsensusActor {
     pub(super) fn handle_consensus_message(
         &mut self,
         from: u8,
-        creation_time_ms: Option<u64>,
+        tag: Option<u64>,
         message: Message,
     ) {
         // The sender may be of another cluster.
@@ -56,9 +56,9 @@ impl ConsensusActor {
             return;
         }
         let cluster_id = &self.context.cluster_id;
-        if cluster_id.admit_message(from, creation_time_ms) {
+        if cluster_id.admit_message(from, tag) {
             self.consensus.handle_message(from, message);
-        } else if creation_time_ms < cluster_id.get_creation_time_ms() {
+        } else if tag < cluster_id.get_tag() {
             self.consensus.handle_superseded_member(from, &message);
         }
     }

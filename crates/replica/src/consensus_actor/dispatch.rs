@@ -44,7 +44,8 @@ impl ConsensusActor {
 
     /// Returns the height up to which clients may be answered.
     pub(super) fn get_answerable_height(&self) -> u64 {
-        if self.context.is_execution_confirmed() { self.dispatched_height } else { 0 }
+        let is_answerable = self.epoch_state.is_open && self.context.is_execution_confirmed();
+        if is_answerable { self.dispatched_height } else { 0 }
     }
 
     fn dispatch_entries(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {

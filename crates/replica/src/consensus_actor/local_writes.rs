@@ -36,11 +36,14 @@ impl LossTracker {
 }
 
 impl ConsensusActor {
-    /// Proposes the cancellation fence and then the stop, if they are due. Returns whether this
-    /// replica leads and may propose other blocks.
+    /// Proposes the epoch's first block, the cancellation fence and the stop, if they are due. Returns
+    /// whether this replica leads and may propose other blocks.
     pub(super) fn poll_write_stop(&mut self) -> bool {
         let Some((leadership, _)) = &self.leader_state else { return false };
-        if self.dispatched_height < leadership.start_height || !self.poll_cancellation_fence() {
+        if self.dispatched_height < leadership.start_height
+            || !self.poll_first_block()
+            || !self.poll_cancellation_fence()
+        {
             return false;
         }
         let Some((_, batcher)) = &mut self.leader_state else { return false };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
+use zledger_consensus::LogReport;
 use zledger_types::service::LimitRefusal;
 use zledger_types::{
     Command, Control, DiskAttestation, PaymentKey, Position, ProtocolVersion, ReplicaSignature,
@@ -15,6 +16,7 @@ use super::leadership_transfer::Fitness;
 use super::pending::SubmitReply;
 use super::prefetch::PrefetchMessage;
 use super::{Delivery, MembershipInput};
+use crate::epoch::{EpochRecord, RecoveryStep};
 use crate::executor::Query;
 use crate::message::find_entry_version;
 
@@ -73,8 +75,13 @@ pub enum ConsensusInput {
     DiscardDeliveries(Leadership, zledger_types::RegionId),
     /// Orders a command that depends on no leadership, if this replica leads.
     ProposeControl(Control),
-    /// An operator attested the disk.
-    AttestDisk,
+    /// A step of an operator's recovery.
+    Recovery {
+        /// The step.
+        step: RecoveryStep,
+        /// Receives the state of the log after it, or the cause of a refusal.
+        reply: oneshot::Sender<Result<LogReport, String>>,
+    },
     /// An operator asks about the members, or for another leader.
     Membership(MembershipInput),
 }
@@ -164,13 +171,13 @@ pub enum ConsensusActorMessage {
     },
     /// The leader's answer to a `Forward` with the id.
     Answer(u64, Result<AssignedPositions, SubmitError>),
-    /// An attestation for the leader to record.
+    /// An attestation for the leader to record, which only release 0.3 sends.
     Attestation(Box<DiskAttestation>),
     /// A signature, for the leader, of the pending member set with the number.
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
-    /// `Consensus`, with the creation time of the sender's cluster.
+    /// `Consensus`, with the [tag](crate::cluster_id) of the sender's cluster or epoch.
     ClusterConsensus(u64, zledger_consensus::Message),
     /// A `Forward` whose submission has guarded keys.
     GuardedForward {
@@ -191,12 +198,19 @@ pub enum ConsensusActorMessage {
     Prefetch(PrefetchMessage),
     /// The p99 latency without a replay, in microseconds, for the pacer of the next leader.
     NormalLatency(u64),
+    /// The record of an epoch that has committed its first block, for a replica outside it.
+    Epoch(Box<EpochRecord>),
 }
 
 impl ConsensusActorMessage {
     /// Returns whether this is an append that refers to prefetched channel batches.
     pub fn is_compact_append(&self) -> bool {
         matches!(self, Self::Prefetch(PrefetchMessage::Append(..)))
+    }
+
+    /// Returns whether this is the record of an epoch.
+    pub fn is_epoch_record(&self) -> bool {
+        matches!(self, Self::Epoch(_))
     }
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
@@ -206,9 +220,7 @@ impl ConsensusActorMessage {
             {
                 ProtocolVersion::V4
             }
-            Self::Consensus(message) if message.is_log_end() || message.is_attestation_notice() => {
-                ProtocolVersion::V3
-            }
+            Self::Consensus(message) if message.is_from_release_0_3() => ProtocolVersion::V3,
             Self::Consensus(message) => find_entry_version(message.get_entries()),
             Self::Forward { submission, .. } => {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
@@ -221,7 +233,9 @@ impl ConsensusActorMessage {
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::Fitness(_) => ProtocolVersion::V3,
-            Self::Starvation(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V4,
+            Self::Starvation(_) | Self::Prefetch(_) | Self::Epoch(_) | Self::NormalLatency(_) => {
+                ProtocolVersion::V4
+            }
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }

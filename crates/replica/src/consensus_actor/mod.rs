@@ -12,6 +12,7 @@ mod deferral;
 mod delivery;
 mod disk;
 mod dispatch;
+mod epoch;
 mod fanout;
 mod intake;
 mod leadership_transfer;
@@ -44,6 +45,7 @@ use self::block_time::ClockState;
 pub use self::deferral::Deferral;
 pub use self::delivery::Delivery;
 use self::disk::DiskState;
+use self::epoch::EpochState;
 use self::fanout::Fanout;
 use self::intake::Intake;
 pub(crate) use self::intake::is_small;
@@ -85,6 +87,7 @@ pub struct ConsensusActor {
     log_loader: LogLoader,
     /// The term and leader that `submissions` belong to.
     epoch: (u64, Option<u8>),
+    epoch_state: EpochState,
     leader_state: Option<(Leadership, Batcher)>,
     /// The last [`ConsensusActorMessage::NormalLatency`].
     normal_p99_us: Option<u64>,
@@ -128,6 +131,7 @@ impl ConsensusActor {
         Self {
             dispatched_height: context.history.get_height(),
             fence: cancellation_fence::FenceTracker::new(context.history.get_height()),
+            epoch_state: EpochState::new(context.health.get_epoch().start.id, executed_term),
             fanout: Fanout::new(context.replica_count()),
             context,
             consensus,
@@ -162,8 +166,8 @@ impl ConsensusActor {
             ConsensusActorMessage::Consensus(message) => {
                 self.handle_consensus_message(from, None, message)
             }
-            ConsensusActorMessage::ClusterConsensus(time_ms, message) => {
-                self.handle_consensus_message(from, Some(time_ms), message)
+            ConsensusActorMessage::ClusterConsensus(tag, message) => {
+                self.handle_consensus_message(from, Some(tag), message)
             }
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
@@ -173,6 +177,8 @@ impl ConsensusActor {
                 self.handle_starvation(from, percent, ports)
             }
             ConsensusActorMessage::NormalLatency(p99_us) => self.normal_p99_us = Some(p99_us),
+            // `handle` takes it, because it can end the actor.
+            ConsensusActorMessage::Epoch(_) => {}
             ConsensusActorMessage::Attestation(attestation) => {
                 self.propose_control(Control::RecordAttestation(attestation))
             }
@@ -305,11 +311,11 @@ impl ConsensusActor {
         for (to, message) in output.messages {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
-        let creation_time_ms = self.context.cluster_id.get_creation_time_ms();
+        let tag = self.context.cluster_id.get_tag();
         let mut is_writing_to_leader = false;
         self.fanout.release_messages(now_us, |to, message| {
             is_writing_to_leader |= self.epoch.1 == Some(to);
-            let message = self.distributor.compact_message(to, creation_time_ms, message);
+            let message = self.distributor.compact_message(to, tag, message);
             ports.send((to, PeerMessage::ConsensusActor(message)));
         });
         self.acknowledge_channel_batches(is_writing_to_leader, now_us, ports);
@@ -326,6 +332,12 @@ impl Actor for ConsensusActor {
     fn handle(&mut self, input: ConsensusInput, ports: &impl Ports) -> io::Result<()> {
         self.identify_cluster()?;
         match input {
+            ConsensusInput::Recovery { step, reply } => {
+                _ = reply.send(self.run_recovery_step(step)?)
+            }
+            ConsensusInput::Message(_, ConsensusActorMessage::Epoch(record)) => {
+                self.join_epoch(*record)?;
+            }
             ConsensusInput::Message(from, message) if self.context.is_ignoring_peers() => {
                 self.context.heard_replicas.lock().insert(from);
                 // A gap that the candidate cannot fill needs a leader, whose election would
@@ -336,7 +348,13 @@ impl Actor for ConsensusActor {
                     && let Some(index) = self.context.repair_commit_index
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {
-                    self.send_message(from, ConsensusActorMessage::Consensus(reply), ports);
+                    let cluster_id = &self.context.cluster_id;
+                    let reply = match cluster_id.get_tag().filter(|_| cluster_id.get_epoch_id() > 0)
+                    {
+                        Some(tag) => ConsensusActorMessage::ClusterConsensus(tag, reply),
+                        None => ConsensusActorMessage::Consensus(reply),
+                    };
+                    self.send_message(from, reply, ports);
                 }
             }
             ConsensusInput::PeerVersion(replica, version) => {
@@ -351,7 +369,6 @@ impl Actor for ConsensusActor {
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}
             ConsensusInput::Membership(input) => self.handle_membership_input(input, ports.now()),
-            ConsensusInput::AttestDisk => self.attest_disk(),
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
             ConsensusInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
@@ -406,8 +423,9 @@ impl Actor for ConsensusActor {
         self.tick(now);
         self.poll_clock(now, ports);
         self.poll_membership(now, ports);
+        self.announce_epoch(ports);
         loop {
-            self.poll_disk(ports)?;
+            self.poll_disk()?;
             self.poll_handover(ports);
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;

@@ -1,5 +1,5 @@
-//! Holds client writes after an election without a recovered quorum, until the other regions have
-//! compared this region's head with those that they know.
+//! Holds client writes after an election without a recovered quorum, and at the start of an epoch,
+//! until the other regions have compared this region's head with those that they know.
 //!
 //! If more disks were rolled back than the quorum rule tolerates, only another region may remember
 //! the lost blocks, and a new write could spend their money again. The period is delimited by two
@@ -28,7 +28,8 @@ pub(crate) enum HeadVerdict {
     Contradicted,
 }
 
-/// A [`Resumption::Unconfirmed`] entry that no [`Resumption::Confirmed`] one has followed.
+/// A [`Resumption::Unconfirmed`] entry, or an epoch's first, that no [`Resumption::Confirmed`] one has
+/// followed.
 pub(super) struct UnconfirmedResumption {
     height: u64,
     /// The time of its execution. No head can be sent before.
@@ -57,7 +58,10 @@ impl ConsensusActor {
     /// Takes committed entries, in order.
     pub(super) fn track_resumption(&mut self, entries: &[Entry]) {
         for entry in entries {
-            match Resumption::from_entry(entry) {
+            let is_epoch_start = self.epoch_state.record_entry(entry);
+            match Resumption::from_entry(entry)
+                .or(is_epoch_start.then_some(Resumption::Unconfirmed))
+            {
                 Some(Resumption::Unconfirmed) => {
                     let height = entry.index;
                     self.resumption = Some(UnconfirmedResumption { height, executed_at_us: None });
@@ -95,7 +99,7 @@ impl ConsensusActor {
                 self.resumption = None;
             }
         }
-        let is_waiting = self.resumption.is_some() || is_alarm_pending;
+        let is_waiting = self.resumption.is_some() || is_alarm_pending || !self.epoch_state.is_open;
         self.context.consensus_actor.update(|status| status.is_waiting_for_regions = is_waiting);
         self.pause.liveness_check.take_if(|check| !self.consensus.is_awaiting_quorum(*check));
         if let Some((_, batcher)) = &mut self.leader_state {

@@ -35,7 +35,7 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
     pub fn into_entries(self, last: &Entry) -> Vec<Entry> {
         let root = self.ledger.get_block_tree().root;
         let fingerprint = u32::from_le_bytes(*root.0.first_chunk().expect("a hash has 32 bytes"));
-        let term = create_restore_entry(last, fingerprint, Vec::new(), &[]).term;
+        let term = create_restore_entry(last, fingerprint, Vec::new()).term;
         self.entries.into_iter().map(|entry| Entry { term, ..entry }).collect()
     }
 

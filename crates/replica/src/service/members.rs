@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
-use zledger_consensus::{LogSource, MemberMask, is_restored_between};
+use zledger_consensus::{LogSource, MemberMask, has_epoch_boundary};
 use zledger_state::rules::{MemberChangeError, derive_successor};
 use zledger_types::service::{RequestResult, ServiceError, Status};
 use zledger_types::{
@@ -42,13 +42,13 @@ impl<P: Ports> Service<P> {
         Ok(membership)
     }
 
-    /// Returns whether the replica has executed a restore's block after the current set of
+    /// Returns whether the replica has executed the start of an epoch after the current set of
     /// `membership`. A log that cannot be read shows none.
     pub fn is_restored_since(&self, membership: &Membership) -> bool {
         let history = &self.context.history;
         let terms = [membership.get_current().height, history.get_height()]
             .map(|height| history.log.get_term(height.min(history.log.get_last_index())));
-        matches!(terms, [Ok(earlier), Ok(later)] if is_restored_between(earlier, later))
+        matches!(terms, [Ok(earlier), Ok(later)] if has_epoch_boundary(earlier, later))
     }
 
     /// Makes the replica answer no client, because a member set that it lacks has removed it.

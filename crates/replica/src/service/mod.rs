@@ -5,10 +5,10 @@
 
 mod activity;
 mod admin;
-mod attestation;
 mod audit;
 mod backup;
 mod cancellations;
+mod epoch;
 mod evidence;
 mod limits;
 mod members;

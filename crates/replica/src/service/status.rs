@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use zledger_consensus::get_epoch_number;
 use zledger_types::service::{ClockStatus, LinkStatus, ReplicaStatus, StorageStatus, TimeSource};
 use zledger_types::view::{ChannelView, RegionView};
 use zledger_types::{
@@ -28,6 +29,11 @@ impl<P: Ports> Service<P> {
         self.context.get_leader()
     }
 
+    /// Returns a value that differs for each start of the replica.
+    pub fn get_incarnation(&self) -> u64 {
+        self.context.incarnation
+    }
+
     /// Returns the replica's own state, without consulting any other replica.
     pub fn get_status(&self) -> ReplicaStatus {
         let context = &self.context;
@@ -49,6 +55,7 @@ impl<P: Ports> Service<P> {
             region: context.region(),
             replica: context.replica(),
             leader: consensus.leader.filter(|_| !context.health.has_failed()),
+            epoch: get_epoch_number(consensus.term.max(context.cluster_id.get_epoch_id())),
             term: consensus.term,
             height: context.history.get_height(),
             members: view.membership.get_current().members.keys().copied().collect(),

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use zledger_consensus::HardState;
-use zledger_replica::{ConsensusInput, Ports, Recovery};
+use zledger_replica::Recovery;
 use zledger_storage::{Disk, Fault, Log, find_stream_end};
 use zledger_types::AdminAction;
 use zledger_types::service::{MemoryStatus, ServiceError, Status};
 
 use crate::corruption::{list_segments, read_file};
+use crate::epochs::{recover_with_loss, recover_without_loss};
 use crate::members::build_command;
 use crate::region::{Machine, Region, build_transfer, get_account};
 
@@ -207,7 +208,9 @@ fn destroy_last_physical_sectors(damaged_count: usize) -> Region {
 fn destroyed_physical_sector_of_a_minority_loses_nothing() {
     let mut region = destroy_last_physical_sectors(1);
     // Two unverified disks of three are no quorum.
-    (1..3).for_each(|index| region.machines[index].ports.send(ConsensusInput::AttestDisk));
+    if !region.is_ready(1) {
+        recover_without_loss(&mut region);
+    }
     region.check_history();
 }
 
@@ -237,6 +240,6 @@ fn power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing() 
     region.start_all();
     region.run_for(15_000);
     assert!(region.list_indexes().all(|index| !region.is_ready(index)));
-    region.machines.iter().for_each(|machine| machine.ports.send(ConsensusInput::AttestDisk));
+    recover_with_loss(&mut region);
     region.check_history();
 }

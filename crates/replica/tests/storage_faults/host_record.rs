@@ -4,8 +4,8 @@ use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Fault, MemoryDisk};
 
 use crate::corruption::read_file;
+use crate::epochs::recover_with_loss;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
-use crate::resumption::attest_disk;
 
 /// The record is synced within this time.
 const SYNC_DELAY_MS: u64 = 2200;
@@ -154,7 +154,7 @@ fn directory_from_before_a_wipe_is_detected_while_its_replacement_is_empty() {
 }
 
 #[test]
-fn history_that_an_attestation_gave_up_does_not_block_the_next_reboot() {
+fn history_that_a_recovery_gave_up_does_not_block_the_next_reboot() {
     let mut region = Region::create(3, 20);
     let old_disks = copy_disks(&region);
     // The lost history has higher terms than the new one.
@@ -164,7 +164,7 @@ fn history_that_an_attestation_gave_up_does_not_block_the_next_reboot() {
     }
     region.run_for(SYNC_DELAY_MS);
     reboot_with_disks(&mut region, old_disks);
-    [0, 1].into_iter().for_each(|index| attest_disk(&region, index));
+    recover_with_loss(&mut region);
     region
         .wait_until("all are ready", |region| region.list_indexes().all(|it| region.is_ready(it)));
     let disks = copy_disks(&region);

@@ -6,6 +6,7 @@ mod cancellation_fence;
 mod corruption;
 mod deferred_work;
 mod devices;
+mod epochs;
 mod foreign_files;
 mod host_record;
 mod installation;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, LogSource};
+use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk, find_stream_end};
-use zledger_types::{DiskAttestation, DiskStatement, RegionId};
 
 use crate::corruption::{list_segments, read_file};
+use crate::epochs::{recover_with_loss, require_refusal};
 use crate::region::{Region, assert_waiting};
-use crate::resumption::attest_disk;
 
 /// Longer than any wait of a replica.
 const LONG_FAULT_MS: u64 = 90_000;
@@ -21,17 +21,6 @@ pub fn make_log_unreadable(region: &Region, index: usize) {
         let offsets = (0..read_file(disk, name).len()).step_by(4096);
         offsets.for_each(|offset| disk.make_unreadable(name, offset).unwrap());
     }
-}
-
-/// The first attestation only makes the replica give up its unreadable data.
-pub fn give_up_unreadable_data(region: &mut Region, index: usize) {
-    let service = region.get_service(index);
-    let (incarnation, reason) = (service.get_incarnation(), "bad sectors".to_owned());
-    let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
-    let attestation = DiskAttestation::new(statement, &region.machines[index].signer);
-    let error = service.attest_disk(attestation).unwrap_err();
-    assert!(error.to_string().contains("Repeat the command"), "{error}");
-    region.run_for(3000);
 }
 
 fn list_retained_names(disk: &MemoryDisk) -> Vec<String> {
@@ -99,7 +88,8 @@ fn peer_without_a_leader_does_not_make_a_replica_give_up_its_unreadable_log() {
     region.start(0);
     region.run_for(LONG_FAULT_MS);
     assert_waiting(&mut region, 0, "a successful read");
-    give_up_unreadable_data(&mut region, 0);
+    region.format(0, DiskOrigin::Replaced);
+    region.start(0);
     region.check_history();
 }
 
@@ -136,7 +126,7 @@ fn repaired_log_that_covers_the_marker_leaves_the_only_voter_proven() {
 }
 
 #[test]
-fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestation() {
+fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_recovery() {
     let mut region = Region::create(1, 100);
     let height = region.get_status(0).height;
     region.run_for(100);
@@ -145,16 +135,14 @@ fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestati
     region.start(0);
     region.run_for(LONG_FAULT_MS);
     assert_waiting(&mut region, 0, "a successful read");
-    give_up_unreadable_data(&mut region, 0);
-    assert_waiting(&mut region, 0, "1 behind");
-    attest_disk(&region, 0);
-    region.wait_for_leader();
-    region.start(0);
-    region.run_for(3000);
+    let refusal = require_refusal(&mut region);
+    assert!(refusal.contains("no replica has a usable log"), "{refusal}");
+    region.machines[0].disk.clear_read_errors();
+    region.check_history();
     assert!(read_oldest_log(&region, 0, height) == expected, "the retained log is lost");
 }
 
-/// Replica 2 has the only copy of the last transfers when the others are falsely attested.
+/// Replica 2 has the only copy of the last transfers when the others are recovered from old disks.
 #[test]
 fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
     for is_key_disk_lost in [false, true] {
@@ -169,8 +157,8 @@ fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
         for (index, disk) in old_disks.into_iter().enumerate() {
             region.machines[index].disk = disk;
             region.start(index);
-            attest_disk(&region, index);
         }
+        recover_with_loss(&mut region);
         // The new history grows beyond the lost one.
         region.wait_until("the log is longer", |region| region.get_status(0).height > height + 5);
         if is_key_disk_lost {

@@ -2,8 +2,6 @@
 
 use zledger_replica::{DiskOrigin, Recovery};
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::encoding::Format;
-use zledger_types::{AuditTree, DiskAttestation, DiskStatement, RegionId};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
 use crate::region::{RESTORES, Region, assert_waiting};
@@ -118,58 +116,6 @@ fn empty_directory_is_refused_with_the_command_to_format_it() {
     assert!(error.to_string().contains("--format replacement"), "{error}");
     assert_eq!(Recovery::choose(&error), Recovery::Stop);
     assert!(region.machines[0].disk.list().unwrap().is_empty());
-}
-
-#[test]
-fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election() {
-    let mut region = Region::create(3, 20);
-    region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    [0, 1].into_iter().for_each(|index| region.start(index));
-    region.run_for(3000);
-    assert_waiting(&mut region, 0, "waiting for voters [2]");
-
-    let sign = |region: &Region, index: usize, incarnation| {
-        let reason = format!("replica {index} was not restored");
-        let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
-        DiskAttestation::new(statement, &region.machines[index].signer)
-    };
-    let attestations = [0, 1].map(|index| {
-        let service = region.get_service(index);
-        let attestation = sign(&region, index, service.get_incarnation());
-        let mut altered = attestation.clone();
-        altered.statement.time_ms += 1;
-        for invalid in
-            [altered, sign(&region, index, 5), sign(&region, 2, service.get_incarnation())]
-        {
-            assert!(service.attest_disk(invalid).is_err());
-        }
-        service.attest_disk(attestation.clone()).unwrap();
-        attestation
-    });
-    region.send_transfers(4);
-    region.run_for(10_000);
-    let (service, height) = (region.get_service(0), region.get_status(0).height);
-    let chain = region.run_to_completion(service.read_page(AuditTree::Blocks, 1..=height)).unwrap();
-    for attestation in attestations {
-        let expected = &attestation.encode()[2..];
-        assert_eq!(chain.windows(expected.len()).filter(|window| *window == expected).count(), 1);
-    }
-}
-
-#[test]
-fn disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot() {
-    let mut region = Region::create(3, 20);
-    region.kill_all();
-    region.machines[0].disk = MemoryDisk::new();
-    region.format(0, DiskOrigin::Replaced);
-    region.start(0);
-    crate::resumption::attest_disk(&region, 0);
-    region.run_for(3000);
-    assert_waiting(&mut region, 0, "a leader");
-    region.cut_power(0, 0);
-    region.start(0);
-    region.run_for(3000);
-    assert_waiting(&mut region, 0, "0 proven, 0 unverified, 1 behind");
 }
 
 /// Only the latest blocks show whether a link is autonomous, so that a mirror must be copied first.

@@ -3,12 +3,12 @@
 mod clocks;
 
 use zledger_consensus::LogSource;
-use zledger_replica::DiskOrigin;
 use zledger_storage::{Log, MemoryDisk};
+use zledger_types::QuarantineKind;
 use zledger_types::service::ServiceError;
-use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments};
+use crate::epochs::recover_regardless;
 use crate::region::{LOG_OPTIONS, RESTORES, Region, Restore, build_transfer, get_account};
 
 const REGIONS_WAIT: &str = "the other regions to confirm";
@@ -45,7 +45,7 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
     region.check_history();
 }
 
-/// Returns a region in which replicas 2 to 6 have resumed on false attestations, without 200
+/// Returns a region in which replicas 2 to 6 have started an epoch, without 200
 /// transfers that the stopped replicas 0 and 1 have.
 fn lose_history(restore_disk: Restore) -> Region {
     let mut region = Region::create(7, 4);
@@ -55,19 +55,10 @@ fn lose_history(restore_disk: Restore) -> Region {
     region.run_for(2000);
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     backups.into_iter().for_each(|(index, disk)| restore_disk(&mut region, index, disk));
-    for index in 2..7 {
-        region.start(index);
-        attest_disk(&region, index);
-    }
+    (2..7).for_each(|index| region.start(index));
+    recover_regardless(&mut region);
     region.wait_for_leader();
     region
-}
-
-pub fn attest_disk(region: &Region, index: usize) {
-    let (service, reason) = (region.get_service(index), "mistaken".to_owned());
-    let incarnation = service.get_incarnation();
-    let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
-    service.attest_disk(DiskAttestation::new(statement, &region.machines[index].signer)).unwrap();
 }
 
 fn read_log(disk: &MemoryDisk) -> Vec<zledger_consensus::Entry> {
@@ -170,47 +161,4 @@ fn check_election_waits_for_repair(restore_disk: Restore) {
     region.machines[leader].are_calls_stalled = false;
     region.wait_until("the repair has ended", |region| region.is_ready(leader));
     region.check_history();
-}
-
-/// The leader is isolated, and paused if `is_paused`, while the others settle transfers and lose their
-/// disks. It gets a transfer when it next runs, and is reconnected to a falsely attested empty disk.
-fn assert_write_waits_after_false_attestation(is_paused: bool) {
-    let mut region = Region::create(3, 4);
-    region.run_for(15_000);
-    let leader = region.wait_for_leader();
-    let followers = [1, 2].map(|offset| (leader + offset) % 3);
-    let submit_transfer =
-        |region: &mut Region| region.submit(leader, vec![build_transfer(100, get_account(0, 2))]);
-    region.machines[leader].is_isolated = true;
-    if !is_paused {
-        submit_transfer(&mut region).unwrap_err();
-    }
-    let paused_replica = region.machines[leader].replica.take();
-    region.send_transfers(4);
-    followers.into_iter().for_each(|index| region.cut_power(index, 0));
-    region.format(followers[0], DiskOrigin::Replaced);
-    region.start(followers[0]);
-    attest_disk(&region, followers[0]);
-    region.run_for(100);
-    region.machines[leader].replica = paused_replica;
-    region.machines[leader].is_isolated = false;
-    let result = submit_transfer(&mut region);
-    region.run_for(2000);
-    let read = region.get_service(leader);
-    let accounts = region.run_to_completion(read.read_accounts(vec![get_account(0, 2)])).unwrap();
-    let available = accounts.into_iter().flatten().next().unwrap().available;
-    assert_eq!(available, 4, "a transfer settled before the other regions answered: {result:?}");
-    assert!(is_waiting_for_regions(&region, leader));
-}
-
-#[test]
-fn paused_leader_accepts_no_write_beside_an_attested_disk() {
-    assert_write_waits_after_false_attestation(true);
-}
-
-/// A known issue: the entry is indistinguishable from one that the lost disks have acknowledged.
-#[test]
-#[should_panic(expected = "a transfer settled before the other regions answered")]
-fn uncommitted_write_of_a_deposed_leader_waits_after_a_false_attestation() {
-    assert_write_waits_after_false_attestation(false);
 }

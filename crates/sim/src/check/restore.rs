@@ -2,24 +2,26 @@
 //!
 //! The model keeps the checkpoints that those blocks committed, so each must recur unchanged.
 
-use zledger_consensus::{Entry, Resumption};
+use zledger_consensus::{Entry, Resumption, has_epoch_boundary};
 use zledger_merkle::Frontier;
 use zledger_replica::decode_block;
 use zledger_types::encoding::Format;
-use zledger_types::{Command, Control, ProtocolVersion, RegionId};
+use zledger_types::{Command, Control, RegionId};
 
 use super::Checker;
 
 impl Checker {
-    /// Returns whether `region` had an unproven election after its first block with a payload, and
+    /// Returns whether `region` had an unproven election or a recovery after its first block with a payload, and
     /// above its head in the latest checkpoint that it knows.
     pub fn may_have_lost_vote(&self, region: RegionId) -> bool {
         let chain = &self.chains[region.index()];
         let checkpoint = self.get_checkpoint(chain.checkpoint_tree.size());
         let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(region));
-        chain.entries.iter().skip_while(|entry| entry.payload.is_empty()).any(|entry| {
-            entry.index > covered_height
-                && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+        let first = chain.entries.iter().position(|entry| !entry.payload.is_empty());
+        chain.entries[first.unwrap_or(chain.entries.len())..].windows(2).any(|pair| {
+            pair[1].index > covered_height
+                && (Resumption::from_entry(&pair[1]) == Some(Resumption::Unconfirmed)
+                    || has_epoch_boundary(pair[0].term, pair[1].term))
         })
     }
 
@@ -39,12 +41,6 @@ impl Checker {
             }
         }
         Some(controls)
-    }
-
-    /// Returns the regions that must confirm a head of `region` after its restore.
-    pub fn list_unconfirmed_peers(&self, region: RegionId) -> Vec<RegionId> {
-        let can_cancel = self.get_version(region) >= ProtocolVersion::V4;
-        self.genesis.region_ids().filter(|&peer| can_cancel && peer != region).collect()
     }
 
     /// Drops the blocks that [`Self::list_controls_after_signing_point`] has listed, and returns

@@ -18,6 +18,8 @@ pub struct ReplicaStatus {
     pub replica: u8,
     /// The region's leader.
     pub leader: Option<u8>,
+    /// The number of the region's recoveries, as far as the replica knows.
+    pub epoch: u64,
     /// The regional term.
     pub term: u64,
     /// The height of the last executed block.

@@ -193,7 +193,9 @@ impl<'a> Region<'a> {
             self.add_learner(index, &replica_client).await?;
         }
         if let Err(error) = self.administrator.session.record_added_replica(self.name, index, url) {
-            eprintln!("`backup check` finds {url} only once the cluster file lists it: {error:#}");
+            eprintln!(
+                "`region recover` finds {url} only once the cluster file lists it: {error:#}"
+            );
         }
         if !self.find_member(index)?.is_voter {
             self.wait_for_learner(index, &replica_client).await?;

@@ -1,7 +1,7 @@
 //! The URLs of the replicas that this client has added, which its cluster file may lack.
 //!
 //! If their region was cut off at the time, neither another region nor an earlier backup lists them,
-//! and `backup check` must still find out whether they run.
+//! and `region recover` must still ask them.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -35,9 +35,6 @@ pub struct RequestArguments {
 pub struct Arguments {
     /// The backup's directory, which has the approved request
     directory: PathBuf,
-    /// State that these replicas are stopped and stay so, as for `check`
-    #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
-    stopped_replicas: Vec<u8>,
     /// Go on without this region, as in the request
     #[arg(long = "skip-region", value_name = "NAME")]
     skipped_regions: Vec<String>,
@@ -106,7 +103,6 @@ pub fn write_rebuild(
     let receipts = receipts.collect::<Result<Vec<_>>>()?.concat();
     let options = ReadmissionOptions {
         operator,
-        stopped_replicas: arguments.stopped_replicas,
         skipped_regions: arguments.skipped_regions,
         decision: verdict.zip(arguments.justification),
         receipts,

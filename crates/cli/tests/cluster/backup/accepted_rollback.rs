@@ -6,17 +6,18 @@ use zledger_client::api::OutcomeStatus::{Held, Refunded, Rejected, Settled};
 use zledger_client::api::{Reason, TransferRequest};
 use zledger_testbed::ReplicaName;
 
-use super::{assert_refusal, back_up, format_check, lose_region, restore_single_replica};
+use super::{
+    assert_refusal, back_up, format_recovery, lose_region, restore_replicas, restore_single_replica,
+};
 use crate::activity::read_statement;
 use crate::membership::save_proof;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
-pub(super) const RESUME: &str = "admin resume-local-writes --region sg";
+pub(super) const RESUME: &str = "region recover sg --statement test --resume-local-writes";
 const OPENING: &str = "account open sg:2:1 JPY";
 
 async fn roll_back_region() -> (TestCluster, Vec<ReplicaName>) {
     let (cluster, replicas) = lose_region(1).await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     wait_for_own_alarm(&cluster).await;
     (cluster, replicas)
@@ -54,7 +55,6 @@ async fn resumed_writes_stop_after_each_possible_loss() {
     cluster.run_text(OPENING).await;
 
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     assert_stopped(&cluster, OPENING).await;
     cluster.run_text(RESUME).await;
@@ -82,7 +82,6 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     let incoming = build_transfer("fra:1:1", "sg:1:1", 40);
     cluster.send_transfer(&incoming).await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
 
     assert_eq!(cluster.wait_until_final(&outgoing).await, (Settled, None));
@@ -159,7 +158,6 @@ async fn holds_behind_lost_credits_are_refunded() {
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.send_transfer(&undelivered).await;
     cluster.controller.heal(None, false).await.unwrap();
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     wait_for_own_alarm(&cluster).await;
     cluster.run_text(RESUME).await;
@@ -206,7 +204,6 @@ async fn holds_with_reused_sequence_numbers_end_by_their_ids() {
     cluster.run_text("admin drain resume --region fra").await;
     wait_until("fra decides", async || cluster.get_link("fra", "sg").await.received_count == 2)
         .await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     for peer in ["fra", "va"] {
         cluster.controller.cut(Some(["sg", peer]), false).await.unwrap();
     }
@@ -248,11 +245,11 @@ async fn backup_must_contain_the_final_head_by_which_a_peer_released_a_hold() {
     cluster.controller.heal(None, false).await.unwrap();
     cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     assert_eq!(cluster.wait_until_final(&transfer).await, (Settled, None));
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
-    assert_refusal(&cluster, &format_check("backup-fra"), "which is beyond the backup").await;
+    restore_replicas(&cluster, "backup-fra", &[ReplicaName::new("fra", 0)]).await;
+    assert_refusal(&cluster, &format_recovery("fra", ""), "sg has seen height").await;
 }
 
 async fn create_current_backup(cluster: &TestCluster, region: &str, directory: &str) {
@@ -267,7 +264,7 @@ async fn create_current_backup(cluster: &TestCluster, region: &str, directory: &
 
 /// `fra` records a final head of the rolled-back chain, which no operator has selected.
 #[tokio::test]
-async fn answer_about_refunds_does_not_select_a_chain_for_the_backup_check() {
+async fn answer_about_refunds_does_not_select_a_chain_for_a_recovery() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.open_account("sg:1:1", 100).await;
@@ -281,11 +278,14 @@ async fn answer_about_refunds_does_not_select_a_chain_for_the_backup_check() {
     create_current_backup(&cluster, "sg", "complete").await;
     cluster.kill_replicas(&replicas).await;
     cluster.run_json("backup create complete --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     wait_for_refund_at_destination(&cluster, &refused).await;
     create_current_backup(&cluster, "sg", "rolled-back").await;
     cluster.kill_replicas(&replicas).await;
-    assert_refusal(&cluster, &format_check("rolled-back"), "fra has seen").await;
-    cluster.run_json(&format_check("complete")).await;
+    for (directory, expected) in [("rolled-back", true), ("complete", false)] {
+        restore_replicas(&cluster, directory, &replicas).await;
+        let refusal = cluster.run_failing(&format_recovery("sg", "")).await;
+        assert_eq!(refusal.contains("fra has seen"), expected, "{refusal}");
+        cluster.kill_replicas(&replicas).await;
+    }
 }

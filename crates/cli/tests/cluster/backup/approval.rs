@@ -10,7 +10,7 @@ use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region,
     write_unchecked_request,
 };
-use super::{assert_refusal, back_up, format_region_restore};
+use super::{assert_refusal, back_up, format_restore, recover_with_loss, start_replicas};
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 #[tokio::test]
@@ -118,9 +118,6 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     assert_refusal(&cluster, &readmit, "the backup lacks member set 1").await;
     fs::write(cluster.get_directory().join("bad.json"), r#"{"receipt": "AAAA"}"#).unwrap();
     assert_refusal(&cluster, &format!("{readmit} --receipts bad.json"), "is malformed").await;
-    let restore =
-        "backup restore backup --config replicas/sg-0/server.toml --whole-region --move-aside";
-    assert_refusal(&cluster, restore, "was not checked").await;
 
     let path = cluster.get_directory().join("backup/readmission-request.json");
     let first_request = fs::read(&path).unwrap();
@@ -169,11 +166,17 @@ async fn readmit_refuses_other_inputs_until_its_plan_is_deleted() {
 async fn region_starts_if_readmit_is_repeated_between_the_restores() {
     let cluster = approve_lost_region(3).await;
     let replicas = cluster.topology.list_region_replicas("sg");
-    for replica in &replicas {
-        assert_eq!(cluster.run_json(READMIT).await["rebuilt_hold_count"], 1);
-        cluster.run_json(&format_region_restore(replica)).await;
+    for (replica, options) in replicas.iter().zip(["", "", " --receipts reply.json"]) {
+        // The last host gets different rebuild blocks.
+        if !options.is_empty() {
+            fs::remove_file(cluster.get_directory().join("backup/rebuild-plan.json")).unwrap();
+        }
+        let report = cluster.run_json(&format!("{READMIT}{options}")).await;
+        assert_eq!(report["rebuilt_hold_count"], 1);
+        cluster.run_json(&format_restore(replica)).await;
     }
-    cluster.restart_replicas(&replicas).await;
+    start_replicas(&cluster, &replicas).await;
+    recover_with_loss(&cluster, "sg", "").await;
     cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (85, 0));
     cluster.check_invariants().await;

@@ -13,7 +13,7 @@ use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
     restore_region,
 };
-use super::{assert_refusal, back_up, format_check, restore_single_replica};
+use super::{assert_refusal, back_up, restore_single_replica};
 use crate::activity::read_statement;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
@@ -57,7 +57,6 @@ async fn close_channels(cluster: TestCluster) -> Closure {
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.send_transfer(&incoming).await;
     cluster.controller.heal(None, false).await.unwrap();
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
     restore_single_replica(&cluster).await;
     wait_for_own_alarm(&cluster).await;
     cluster.run_text(RESUME).await;

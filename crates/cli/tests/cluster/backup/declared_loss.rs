@@ -8,10 +8,12 @@ use zledger_testbed::ReplicaName;
 use super::accepted_rollback::{wait_for_checkpoint_of, wait_for_own_alarm};
 use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_epoch, lose_disks, readmit_region, reconcile,
-    restore_region,
 };
-use super::{assert_refusal, back_up, back_up_region, erase_disk};
-use crate::support::{TestCluster, build_transfer};
+use super::{
+    assert_refusal, back_up, back_up_region, erase_disk, format_recovery, format_restore,
+    recover_with_loss, restore_and_recover, restore_replicas, start_replicas,
+};
+use crate::support::{TestCluster, build_transfer, run_command};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const DECLARE: &str = "admin declare-loss sg --justification case-9 --timeout 90";
@@ -83,7 +85,12 @@ async fn declared_loss_retires_an_approved_epoch_and_lets_a_verdict_end_its_hold
     wait_for_checkpoint_of(&cluster, "va", "fra").await;
 
     // The retired epoch credits the refunded hold, so it must not let its payee spend that.
-    restore_region(&cluster).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    let height = cluster.run_json(&format_restore(&replicas[0])).await["last_height"].take();
+    start_replicas(&cluster, &replicas).await;
+    // The command fails if the alarm precedes its end.
+    let recover = format_recovery("sg", &format!("--accept-loss-above {height}"));
+    run_command(cluster.get_directory(), &recover).await;
     wait_for_own_alarm(&cluster).await;
     assert_refusal(&cluster, "account open sg:2:1 JPY", "a lost alarm about its own history").await;
     let findings = cluster.run_failing(&format!("{WATCH} during.json")).await;
@@ -145,7 +152,7 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
     cluster.settle_transfer("fra:1:1", "va:1:1", 1175).await;
     reconcile(&cluster).await;
     cluster.run_json(&format!("{WATCH} before.json")).await;
-    let fra = [ReplicaName::new("fra", 0)];
+    let [sg, fra] = ["sg", "fra"].map(|region| [ReplicaName::new(region, 0)]);
     tokio::join!(lose_disks(&cluster), cluster.kill_replicas(&fra));
     erase_disk(&cluster, &fra[0]);
     let held =
@@ -161,7 +168,8 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
     cluster.run_json(&first).await;
     cluster.run_json(&format!("{APPROVE} --region va")).await;
     cluster.run_json(&format!("{READMIT} --skip-region fra {DELIVER}")).await;
-    restore_region(&cluster).await;
+    restore_replicas(&cluster, "backup", &sg).await;
+    recover_with_loss(&cluster, "sg", "--skip-region fra").await;
     assert_eq!(cluster.wait_until_final(&held[0]).await, (Settled, None));
     assert_eq!(cluster.get_transfer(&indeterminate).await.status, Held);
     wait_for_checkpoint_of(&cluster, "va", "sg").await;
@@ -177,8 +185,7 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
         .run_json(&format!("{} {DELIVER}", READMIT.replace("readmit backup", "readmit earlier")))
         .await;
     assert_eq!([&report["rebuilt_hold_count"], &report["rebuilt_decision_count"]], [2, 2]);
-    cluster.run_json("backup restore earlier --config replicas/fra-0/server.toml --whole-region --move-aside").await;
-    cluster.restart_replicas(&fra).await;
+    restore_and_recover(&cluster, "earlier", &fra).await;
     for request in [&indeterminate, &held[1]] {
         assert_eq!(cluster.wait_until_final(request).await, (Settled, None));
     }

@@ -11,7 +11,7 @@ use zledger_testbed::LinkOptions;
 use zledger_testbed::relay::LinkConditions;
 
 use super::follow::{start_follower, wait_until_complete};
-use super::{VERIFY, back_up, format_restore};
+use super::{VERIFY, back_up, restore_and_recover};
 use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -21,8 +21,7 @@ pub(super) const REQUEST: &str =
     "backup request-readmission backup --attestation destroyed --timeout 90";
 pub(super) const APPROVE: &str =
     "admin approve-readmission backup/readmission-request.json --timeout 90";
-pub(super) const READMIT: &str =
-    "backup readmit backup --stopped-replica 0,1,2,3,4,5,6 --timeout 90";
+pub(super) const READMIT: &str = "backup readmit backup --timeout 90";
 pub(super) const WATCH: &str = "audit watch --once --timeout 90 --state";
 
 pub(super) async fn lose_disks(cluster: &TestCluster) {
@@ -60,11 +59,8 @@ pub(super) async fn readmit_region(cluster: &TestCluster, verdict: &str) {
 
 pub(super) async fn restore_region(cluster: &TestCluster) {
     let replicas = cluster.topology.list_region_replicas("sg");
-    let restore = async |replica| {
-        cluster.run_json(&format!("{} --whole-region", format_restore(replica))).await
-    };
-    join_all(replicas.iter().map(restore)).await;
-    cluster.restart_replicas(&replicas).await;
+    let report = restore_and_recover(cluster, "backup", &replicas).await;
+    assert!(!report["losses"].to_string().contains("has seen"), "{report}");
 }
 
 /// Requires a final reconciliation, and returns its totals.

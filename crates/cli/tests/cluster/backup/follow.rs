@@ -9,9 +9,8 @@ use jiff::Timestamp;
 use tokio::process::{Child, Command};
 use zledger_client::api::OutcomeStatus::Settled;
 use zledger_config::ClusterFile;
-use zledger_testbed::ReplicaName;
 
-use super::{VERIFY, format_check, format_restore};
+use super::{VERIFY, restore_and_recover};
 use crate::support::{BINARY, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const FOLLOW: &str = "backup follow backup --region sg --metrics-file backup.prom";
@@ -43,16 +42,6 @@ async fn start_cluster(replica_count: u8) -> TestCluster {
     cluster.open_account("sg:1:1", 1_000_000_000).await;
     cluster.open_account("sg:2:1", 0).await;
     cluster
-}
-
-async fn restore_region(cluster: &TestCluster, directory: &str, replicas: &[ReplicaName]) {
-    cluster.run_json(&format_check(&format!("{directory} --accept-rollback"))).await;
-    for replica in replicas {
-        let command =
-            format_restore(replica).replace("restore backup", &format!("restore {directory}"));
-        cluster.run_json(&format!("{command} --whole-region")).await;
-    }
-    cluster.restart_replicas(replicas).await;
 }
 
 #[tokio::test]
@@ -133,7 +122,7 @@ async fn region_that_loses_every_disk_under_load_keeps_all_that_the_backup_claim
         fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
     }
     let complete_until = read_complete_until(&cluster).unwrap();
-    restore_region(&cluster, "backup", &replicas).await;
+    restore_and_recover(&cluster, "backup", &replicas).await;
 
     // A resend of a surviving transfer moves no money, so the balance counts the lost ones.
     let acknowledged = acknowledged.into_inner();
@@ -178,7 +167,7 @@ async fn follower_refuses_a_rewritten_history_and_keeps_its_copy() {
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
     fs::remove_dir_all(cluster.load_config(&replicas[0]).data_directory).unwrap();
-    restore_region(&cluster, "older", &replicas).await;
+    restore_and_recover(&cluster, "older", &replicas).await;
     let status = wait_for_value("the follower exits", async || follower.try_wait().unwrap()).await;
     assert_eq!(status.code(), Some(1));
 

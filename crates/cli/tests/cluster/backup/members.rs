@@ -1,19 +1,16 @@
-//! A region's restore when its members have changed, or are not known to be stopped.
+//! A region's recovery when its members have changed.
 
-use std::net::TcpStream;
 use std::time::Duration;
 
-use tokio::net::TcpSocket;
 use zledger_config::{CertificateAuthority, ClusterFile, ListingRecord, layout};
 use zledger_testbed::ReplicaName;
 
-use super::surviving_disks::{attest_disks, block_start};
 use super::{
-    assert_refusal, back_up, erase_disk, format_check, format_disk_copy, format_region_restore,
-    format_restore,
+    assert_refusal, back_up, erase_disk, format_recovery, format_restore, recover_with_loss,
+    restore_replicas, start_replicas,
 };
 use crate::storage_faults::run_server_command;
-use crate::support::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
 fn save_cluster_file(cluster: &TestCluster, url: &str) {
@@ -26,52 +23,15 @@ fn save_cluster_file(cluster: &TestCluster, url: &str) {
 
 #[tokio::test]
 async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    back_up(&cluster).await;
-    cluster.controller.pause(&ReplicaName::new("sg", 0)).await.unwrap();
-    assert_refusal(&cluster, &format_check("backup --timeout 1"), "it accepts connections").await;
-    cluster.controller.resume(&ReplicaName::new("sg", 0)).await.unwrap();
-    assert_refusal(&cluster, "backup check backup --stopped-replica 0", "is running").await;
-
-    // A listener with a full backlog drops connection requests, as a host that is cut off does.
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (address, _listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
-    let connect = || TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
-    let _connections = Vec::from_iter(std::iter::from_fn(connect));
-    save_cluster_file(&cluster, &format!("https://{address}"));
-    let check = "backup check backup --cluster edited.json --timeout 1";
-    assert_refusal(&cluster, check, "--stopped-replica 0").await;
-    cluster.run_json(&format!("{check} --stopped-replica 0")).await;
-}
-
-/// The URL is that of a stopped proxy, or of a firewall that rejects connections.
-#[tokio::test]
-async fn refused_connection_does_not_clear_a_running_region() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    back_up(&cluster).await;
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    save_cluster_file(&cluster, &format!("https://{}", socket.local_addr().unwrap()));
-    let check = "backup check backup --cluster edited.json --timeout 1";
-    assert_refusal(&cluster, check, "--stopped-replica 0").await;
-    assert!(!cluster.get_directory().join("backup/clearance.json").exists());
-}
-
-#[tokio::test]
-async fn check_and_restore_of_a_region_state_what_can_be_lost() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    let replicas = [ReplicaName::new("sg", 0)];
-    back_up(&cluster).await;
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
     cluster.kill_replicas(&replicas).await;
-    erase_disk(&cluster, &replicas[0]);
-    cluster.remove_commit_record(&replicas[0]);
-    for command in [format_check("backup"), format_region_restore(&replicas[0])] {
-        let output = run_command(cluster.get_directory(), &format!("{command} --json")).await;
-        let warning = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success(), "{warning}");
-        assert!(warning.contains("without an alarm") && warning.contains("freezes"), "{warning}");
-    }
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
+    start_replicas(&cluster, &replicas[..2]).await;
+    assert_refusal(&cluster, &format_recovery("sg", "--timeout 1"), "pass --without 2").await;
+    // The refusal has sealed no replica.
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_newest_status("sg").await.epoch, 0);
 }
 
 /// Backs up `sg`, replaces its only replica with one that `edited.json` lacks, and erases the first.
@@ -97,58 +57,21 @@ async fn replace_replica_after_backup() -> (TestCluster, [ReplicaName; 2]) {
     (cluster, replicas)
 }
 
-/// No input then differs from that of a region whose members never changed.
-#[tokio::test]
-#[should_panic(expected = "a running region was restored")]
-async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region() {
-    let (cluster, replicas) = replace_replica_after_backup().await;
-    for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
-        std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
-    }
-    cluster.remove_commit_record(&replicas[0]);
-    cluster.run_json(&format_check("backup --cluster edited.json")).await;
-    let output = run_command(cluster.get_directory(), &format_region_restore(&replicas[0])).await;
-    assert!(!output.status.success(), "a running region was restored");
-}
-
 #[tokio::test]
 async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
     let (cluster, replicas) = replace_replica_after_backup().await;
-    assert_refusal(&cluster, &format_check("backup --cluster edited.json"), "sg-1 is running")
-        .await;
+    restore_replicas(&cluster, "backup", &replicas[..1]).await;
+    let recovery = format_recovery("sg", "--cluster edited.json --timeout 1");
+    assert_refusal(&cluster, &recovery, "needs no recovery").await;
 
-    // For any other client, only a later backup and the host know of the added replica.
+    // For any other client, only the host knows of the added replica.
     std::fs::remove_file(cluster.get_directory().join("added-replicas-sg.json")).unwrap();
-    assert_refusal(&cluster, &format_check("current --cluster edited.json"), "sg-1 is running")
-        .await;
-    let check = "backup check backup --cluster edited.json --stopped-replica";
-    let restore = format_region_restore(&replicas[0]);
-    cluster.run_json(&format!("{check} 0,1")).await;
-    assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "may be running").await;
-    cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format!("{check} 0")).await;
-    assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "--stopped-replica 1").await;
-    cluster.run_json(&format!("{check} 0,1")).await;
-    assert_refusal(&cluster, &restore, "this host has recorded member set").await;
-    cluster.run_json(&format!("{restore} --accept-rollback")).await;
-    cluster.restart_replicas(&replicas[..1]).await;
+    assert_refusal(&cluster, &recovery, "needs no recovery").await;
+    cluster.kill_replicas(&replicas[1..]).await;
+    assert_refusal(&cluster, &recovery, "pass --without 1").await;
+    assert_refusal(&cluster, &format!("{recovery} --without 1"), "replica 0 has member set").await;
+    recover_with_loss(&cluster, "sg", "--cluster edited.json --without 1").await;
     cluster.open_account("sg:1:1", 1).await;
-}
-
-/// Like one that waits for disk space, it has not opened its API's port.
-#[tokio::test]
-async fn added_replica_that_is_starting_prevents_a_second_copy_of_its_region() {
-    let (cluster, replicas) = replace_replica_after_backup().await;
-    cluster.kill_replicas(&replicas).await;
-    block_start(&cluster, &replicas[1]);
-    cluster.controller.restart(&replicas[1]).await.unwrap();
-    let peer_address = cluster.load_config(&replicas[1]).peer_address;
-    wait_until("the replica is starting", async || TcpStream::connect(peer_address).is_ok()).await;
-    cluster.run_json(&format_check("backup")).await;
-    let restore = format!("{} --accept-rollback", format_region_restore(&replicas[0]));
-    assert_refusal(&cluster, &restore, "its peer_address").await;
-    cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&restore).await;
 }
 
 #[tokio::test]
@@ -159,13 +82,11 @@ async fn restored_region_needs_no_replica_that_it_removed_during_an_outage() {
     let replicas = cluster.list_leader_first("sg").await;
     cluster.run_json(&format!("admin remove-replica sg {}", replicas[1].index)).await;
     cluster.open_account("sg:1:1", 7).await;
+    back_up(&cluster).await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format_disk_copy(&replicas[0])).await;
-    cluster.run_json(&format_check("backup")).await;
-    cluster.run_json(&format_region_restore(&replicas[0])).await;
-    cluster.restart_replicas(&replicas[..1]).await;
+    restore_replicas(&cluster, "backup", &replicas[..1]).await;
+    recover_with_loss(&cluster, "sg", "--timeout 2").await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
-    assert_refusal(&cluster, &format_region_restore(&replicas[1]), "is no member").await;
 }
 
 #[tokio::test]
@@ -181,8 +102,8 @@ async fn backup_whose_keys_are_erased_is_refused() {
     .await;
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
-    assert_refusal(&cluster, &format_region_restore(&replicas[0]), "lacks the key").await;
+    restore_replicas(&cluster, "backup", &replicas).await;
+    assert_refusal(&cluster, &format_recovery("sg", ""), "lack the keys that the log lists").await;
 }
 
 fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
@@ -195,8 +116,9 @@ fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
 async fn member_sets_that_a_second_restore_recovers_are_recorded_again() {
     let (cluster, replicas) = replace_replica_after_backup().await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json(&format_check("backup")).await;
-    cluster.run_json(&format!("{} --accept-rollback", format_region_restore(&replicas[0]))).await;
+    restore_replicas(&cluster, "backup", &replicas[..1]).await;
+    recover_with_loss(&cluster, "sg", "--without 1").await;
+    cluster.kill_replicas(&replicas).await;
     // The added host gets the record of a host that took part in that restore.
     let [first, added] = replicas.each_ref().map(|it| cluster.load_config(it));
     let genesis = first.load_trust_root().unwrap();
@@ -204,10 +126,8 @@ async fn member_sets_that_a_second_restore_recovers_are_recorded_again() {
     record.discarded_sets = ListingRecord::load(&first, &genesis).unwrap().discarded_sets;
     record.save(&added).unwrap();
     assert_eq!(count_recorded_sets(&cluster, &replicas[1]), 0);
-    cluster.run_json(&format_disk_copy(&replicas[1])).await;
-    cluster.run_json(&format_check("backup")).await;
-    cluster.run_json(&format_region_restore(&replicas[1])).await;
-    cluster.restart_replicas(&replicas[1..]).await;
+    restore_replicas(&cluster, "current", &replicas[1..]).await;
+    recover_with_loss(&cluster, "sg", "--without 0").await;
     let set_count = cluster.run_json("admin members sg").await["number"].as_u64().unwrap();
     wait_until("the host has recorded the recovered sets", async || {
         count_recorded_sets(&cluster, &replicas[1]) as u64 == set_count
@@ -249,16 +169,14 @@ async fn lose_later_member_sets(
     cluster.kill_replicas(&replicas).await;
     replicas.truncate(3);
     replicas.iter().for_each(|replica| erase_disk(&cluster, replica));
-    cluster.run_json(&format_check("backup")).await;
     for replica in &replicas[1..] {
         if !are_records_kept {
             let record = format!("replicas/sg-{0}/listing-sg-{0}.json", replica.index);
             std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
         }
-        cluster.run_json(&format!("{} --accept-rollback", format_region_restore(replica))).await;
-        cluster.controller.restart(replica).await.unwrap();
     }
-    attest_disks(&cluster, &replicas[1..]).await;
+    restore_replicas(&cluster, "backup", &replicas[1..]).await;
+    recover_with_loss(&cluster, "sg", "--without 0,3,4").await;
     cluster.open_account("sg:1:1", 7).await;
     cluster.run_json(&format_restore(&replicas[0])).await;
     (cluster, replicas)
@@ -278,14 +196,22 @@ async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
 }
 
+/// The region lists no key of `replica`, so it is not ready even then.
+async fn rejoin_without_lost_set(cluster: &TestCluster, replica: &ReplicaName) {
+    cluster.controller.restart(replica).await.unwrap();
+    wait_until("the host has discarded the lost set, and has rejoined", async || {
+        let is_discarded = count_recorded_sets(cluster, replica) == 0;
+        let status = cluster.get_replica_status(replica).await.filter(|_| is_discarded);
+        let status = status.filter(|it| it.leader.is_some());
+        status.is_some_and(|it| it.waiting_for.is_none_or(|reason| !reason.contains("rejoin")))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
     let (cluster, replicas) = lose_member_sets(&["rotate-key sg 0"], true).await;
-    cluster.controller.restart(&replicas[0]).await.unwrap();
-    wait_until("the host has discarded the lost set", async || {
-        count_recorded_sets(&cluster, &replicas[0]) == 0
-    })
-    .await;
+    rejoin_without_lost_set(&cluster, &replicas[0]).await;
     // Its log is then not the longest.
     cluster.kill_replicas(&replicas[..1]).await;
     cluster.open_account("sg:1:2", 8).await;
@@ -300,11 +226,7 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
 #[tokio::test]
 async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change() {
     let (cluster, replicas) = lose_member_sets(&["rotate-key sg 0"], true).await;
-    cluster.controller.restart(&replicas[0]).await.unwrap();
-    wait_until("the host has discarded the lost set", async || {
-        count_recorded_sets(&cluster, &replicas[0]) == 0
-    })
-    .await;
+    rejoin_without_lost_set(&cluster, &replicas[0]).await;
     cluster.run_json("admin rotate-key sg 1").await;
     wait_until("the other hosts have recorded the change", async || {
         replicas[1..].iter().all(|it| count_recorded_sets(&cluster, it) == 1)

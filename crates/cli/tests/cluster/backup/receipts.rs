@@ -7,7 +7,7 @@ use zledger_client::{Client, ClientConfig};
 use zledger_config::ClusterFile;
 use zledger_testbed::ReplicaName;
 
-use super::{back_up, erase_disk, format_check, format_region_restore};
+use super::{back_up, erase_disk, restore_and_recover};
 use crate::support::{TIMEOUT, TestCluster, build_transfer, run_command, wait_until};
 
 #[tokio::test]
@@ -31,9 +31,7 @@ async fn receipt_by_a_key_that_a_restore_lost_does_not_stop_the_check_of_later_o
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
     fs::write(&key_path, first_key).unwrap();
-    cluster.run_json(&format_check("backup --accept-rollback")).await;
-    cluster.run_json(&format!("{} --accept-rollback", format_region_restore(&replicas[0]))).await;
-    cluster.restart_replicas(&replicas).await;
+    restore_and_recover(&cluster, "backup", &replicas).await;
 
     // The first client knows the lost set, and so refuses the restored key.
     let file = ClusterFile::load(&directory.join(ClusterFile::FILE_NAME)).unwrap();

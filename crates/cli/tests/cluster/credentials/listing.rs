@@ -18,7 +18,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Principal, ProtocolVersion, ReplicaProof};
 
 use super::{assert_forbidden, create_credential};
-use crate::backup::format_check;
+use crate::backup::restore_and_recover;
 use crate::compatibility::start_set;
 use crate::support::{CURRENCY, TIMEOUT, TestCluster, wait_until};
 
@@ -242,10 +242,7 @@ async fn restore_repeats_a_lost_record_of_the_initial_credentials() {
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.kill_replicas(&replicas).await;
     cluster.controller.cut(None, false).await.unwrap();
-    cluster.run_json(&format_check("earlier --accept-rollback")).await;
-    let options = "--config replicas/sg-0/server.toml --move-aside --whole-region";
-    cluster.run_json(&format!("backup restore earlier {options}")).await;
-    cluster.restart_replicas(&replicas).await;
+    restore_and_recover(&cluster, "earlier", &replicas).await;
     assert_treasury_is_refused(&cluster, &forge_initial_treasury(&cluster)).await;
     cluster.get_client("treasury").get_account(&"sg:1:1".into()).await.unwrap();
 }

@@ -294,19 +294,11 @@ async fn host_is_replaced_and_its_region_restored() {
         service.kill().await.unwrap();
     }
     fs::remove_dir_all(directory.path().join("data/sg-0")).unwrap();
-    for host in hosts[1..3].iter().rev() {
-        host.run_script(&format!("{create} --from-disk etc/server.toml"), "").await;
-    }
-    operator
-        .run_script("zledger backup check ../backup --stopped-replica 0,1,2,3 --timeout 60", "")
-        .await;
-    for host in &hosts[..3] {
-        let options = "--config etc/server.toml --whole-region --move-aside";
-        host.run_script(&format!("zledger backup restore ../backup {options}"), "").await;
-    }
-    for (service, host) in services.iter_mut().zip(&hosts[..3]) {
-        *service = host.start_service();
-    }
+    let restore = "zledger backup restore ../backup --config etc/server.toml";
+    hosts[0].run_script(restore, "").await;
+    services[0] = hosts[0].start_service();
+    services[1] = hosts[1].start_service();
+    services[2] = hosts[2].start_service();
     wait_until_ready(operator).await;
     settle_second_transfer(clients).await;
     for service in services {

@@ -254,7 +254,7 @@ async fn stopped_region_of_the_previous_release_delays_only_its_own_holds() {
 
     controller.heal(None, false).await.unwrap();
     let resume = "admin resume-local-writes --region sg --timeout 90";
-    deployment.run_command(BINARY.as_ref(), resume).await;
+    deployment.run_command(old_binary, resume).await;
     let refunded = (Refunded, Some(Reason::ChannelStopped));
     assert_eq!(ledger.wait_until_final(&incoming).await, refunded);
 
@@ -271,4 +271,58 @@ async fn stopped_region_of_the_previous_release_delays_only_its_own_holds() {
     for account in ["sg:1:1", "va:1:1"] {
         assert_eq!(ledger.get_balances(account).await, (BALANCE, 0), "{account}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release's binary; checks/upgrade/run builds it"]
+async fn region_that_the_previous_release_restored_and_attested_is_upgraded_and_recovered() {
+    let (deployment, _permit) = start_deployment(3).await;
+    let Deployment { ledger, controller, old_binary, .. } = &deployment;
+    let replicas = [0, 1, 2].map(|index| ReplicaName::new("sg", index));
+    let get_config = |index| format!("replicas/sg-{index}/server.toml");
+    let kill_replicas = async || {
+        for replica in &replicas {
+            controller.kill(replica).await.unwrap();
+        }
+    };
+    ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    deployment.run_command(old_binary, "backup create backup --region sg").await;
+    kill_replicas().await;
+    for index in 0..3 {
+        let copy = format!("backup create backup --from-disk {}", get_config(index));
+        deployment.run_command(old_binary, &copy).await;
+    }
+    deployment.run_command(old_binary, "backup check backup").await;
+    for (index, replica) in replicas[..2].iter().enumerate() {
+        let options = format!("--config {}", get_config(index));
+        let restore = format!("backup restore backup {options} --whole-region --move-aside");
+        deployment.run_command(old_binary, &restore).await;
+        controller.restart(replica).await.unwrap();
+        wait_until("the disk is attested", async || {
+            let attestation = format!("server {options} --attest-disk restored");
+            deployment.try_command(old_binary, &attestation).await.0
+        })
+        .await;
+    }
+    ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    controller.restart(&replicas[2]).await.unwrap();
+    deployment.upgrade_replicas("sg", [2, 0, 1]).await;
+    ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+
+    kill_replicas().await;
+    for (index, replica) in replicas[..2].iter().enumerate() {
+        let path = controller.get_directory().join(get_config(index));
+        let config = zledger_config::ServerConfig::load(&path).unwrap();
+        std::fs::remove_dir_all(config.runtime_directory).unwrap();
+        controller.restart(replica).await.unwrap();
+    }
+    let recovery = "region recover sg --without 2 --statement test --timeout 90";
+    let report = deployment.run_command(BINARY.as_ref(), recovery).await;
+    assert!(report.contains("epoch 2") && report.contains("no block is lost"), "{report}");
+    controller.restart(&replicas[2]).await.unwrap();
+    controller.wait_until_ready(&replicas[2], TIMEOUT).await.unwrap();
+    ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    ledger.settle_transfer("fra:1:1", "sg:2:1", 1).await;
+    assert_eq!(ledger.get_balances("fra:2:1").await, (4, 0));
+    ledger.check_conservation().await;
 }

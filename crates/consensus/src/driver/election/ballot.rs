@@ -96,7 +96,7 @@ impl<L: LogSource> Consensus<L> {
     pub(in crate::driver) fn finish_election(&mut self) {
         let log = &self.raft.raft_log;
         let is_durable = self.is_vote_durable() && log.persisted == log.last_index();
-        if !is_durable || !self.is_candidate() || self.restart_unmarked_election() {
+        if !is_durable || !self.is_candidate() {
             return;
         }
         let Some(grants) = self.get_votes() else { return };
@@ -105,7 +105,6 @@ impl<L: LogSource> Consensus<L> {
         };
         if self.count_missing_by_rule(|voters| self.get_term_rule(voters), get_recovery_state) == 0
             && self.get_leader().is_none()
-            && !self.is_given_up()
         {
             self.election.ballot = None;
             self.run_raft(|raft| {

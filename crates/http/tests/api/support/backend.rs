@@ -172,6 +172,7 @@ impl Backend for MemoryBackend {
             region: self.signer.region,
             replica: self.signer.replica,
             leader: state.leader,
+            epoch: 0,
             term: 1,
             height: state.log.len() as u64,
             waiting_for: state.leader.is_none().then(|| "a leader".into()),
@@ -439,6 +440,10 @@ impl Backend for MemoryBackend {
     async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
         self.lock_state().membership_read_count += 1;
         Ok(self.get_membership())
+    }
+
+    async fn run_recovery_step(&self, step: Vec<u8>) -> Result<Vec<u8>, ServiceError> {
+        Ok(step)
     }
 
     fn enroll_key(&self) -> Result<Enrollment, ServiceError> {

@@ -1,0 +1,103 @@
+//! Compares the log that a recovery has selected with what hosts and other regions have recorded.
+
+use std::collections::BTreeMap;
+
+use zledger_consensus::LogPosition;
+use zledger_types::MemberSet;
+
+use super::{PeerEvidence, RecoveryStep, ReplicaReport};
+
+/// The evidence against a log, as texts for the operator.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The replicas that have executed blocks which the log lacks, and so cannot follow it.
+    pub conflicting_replicas: Vec<u8>,
+    /// What the region's hosts know of blocks that the log lacks.
+    pub host_losses: Vec<String>,
+    /// What other regions know of such blocks.
+    pub peer_losses: Vec<String>,
+    pub lost_sets: Vec<MemberSet>,
+}
+
+fn find_recorded_position(report: &ReplicaReport) -> Option<LogPosition> {
+    report.recorded_commit.map(|it| LogPosition { term: it.term, index: it.index })
+}
+
+/// Returns the question to the replica with the selected log, which [`compare_log`] needs answered.
+pub(super) fn create_query(
+    reports: &BTreeMap<u8, ReplicaReport>,
+    peers: &[PeerEvidence],
+) -> RecoveryStep {
+    let list_heights = |report: &ReplicaReport| {
+        [report.log.committed.index, find_recorded_position(report).unwrap_or_default().index]
+    };
+    RecoveryStep::Report {
+        heights: reports.values().flat_map(list_heights).collect(),
+        block_trees: peers.iter().map(|peer| peer.block_tree).collect(),
+    }
+}
+
+/// `source` is the reply to the result of [`create_query`].
+pub(super) fn compare_log(
+    source: &ReplicaReport,
+    reports: &BTreeMap<u8, ReplicaReport>,
+    peers: &[PeerEvidence],
+) -> Findings {
+    let (mut findings, base_height) = (Findings::default(), source.log.last.index);
+    let describe_absence = |height| match height > base_height {
+        true => format!("the log lacks at least heights {} to {height}", base_height + 1),
+        false => "the log has other blocks up to there".to_owned(),
+    };
+    for ((&replica, report), &[committed_term, recorded_term]) in
+        reports.iter().zip(source.terms.as_chunks().0)
+    {
+        if committed_term != report.log.committed.term {
+            findings.conflicting_replicas.push(replica);
+        }
+        let is_other_cluster = |time_ms| time_ms != 0 && Some(time_ms) != source.creation_time_ms;
+        let lost_entry = (report.recorded_commit)
+            .filter(|it| it.term != recorded_term || is_other_cluster(it.creation_time_ms));
+        let lost_height = lost_entry.map(|it| it.index);
+        if let Some(height) =
+            lost_height.max(Some(report.recorded_height).filter(|&it| it > base_height))
+        {
+            findings.host_losses.push(format!(
+                "replica {replica} has recorded height {height} as committed; {}",
+                describe_absence(height)
+            ));
+        }
+        for set in report.recorded_sets.iter().chain(&report.member_sets) {
+            if is_set_lost(set, source) && !findings.lost_sets.contains(set) {
+                findings.host_losses.push(format!("replica {replica} has {}", describe_set(set)));
+                findings.lost_sets.push(set.clone());
+            }
+        }
+    }
+    for (peer, is_contained) in peers.iter().zip(&source.are_trees_contained) {
+        let (name, height) = (&peer.region, peer.block_tree.size);
+        if height > base_height || *is_contained == Some(false) {
+            let absence = describe_absence(height);
+            findings.peer_losses.push(format!("{name} has seen height {height}; {absence}"));
+        }
+        for set in peer.member_sets.iter().filter(|set| is_set_lost(set, source)) {
+            findings.peer_losses.push(format!("{name} has {}", describe_set(set)));
+            if !findings.lost_sets.contains(set) {
+                findings.lost_sets.push(set.clone());
+            }
+        }
+    }
+    findings
+}
+
+/// A set among the blocks that `source` has not executed is taken to be in them.
+fn is_set_lost(set: &MemberSet, source: &ReplicaReport) -> bool {
+    let unexecuted_heights = source.executed_height + 1..=source.log.last.index;
+    !source.member_sets.contains(set) && !unexecuted_heights.contains(&set.height)
+}
+
+fn describe_set(MemberSet { number, height, members, .. }: &MemberSet) -> String {
+    let replicas = members.keys();
+    format!(
+        "member set {number} of height {height}, with replicas {replicas:?}, which the log lacks"
+    )
+}

@@ -1,0 +1,166 @@
+//! The recovery of a region that has no quorum, which starts a new [epoch](zledger_consensus::Epoch).
+//!
+//! The operator's client runs [`recover_region`], which sends each replica [`RecoveryStep`]s. The
+//! identity of a data directory has the epoch's id from the seal on, and the [`EpochRecord`] is a
+//! file. So a replica that loses the file is sealed, and gets it again from a peer.
+
+mod comparison;
+mod coordinator;
+
+use std::io;
+
+pub use coordinator::{
+    CredentialState, PeerEvidence, RecoveryOptions, RecoveryOutcome, RecoveryTransport,
+    recover_region,
+};
+use serde::{Deserialize, Serialize};
+use zledger_consensus::{EpochStart, LogReport, get_epoch_number};
+use zledger_storage::Disk;
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{Hash, MemberSet, ProtocolVersion, PublicKey, RegionId, Request, TreeHead};
+
+use crate::CommittedEntry;
+use crate::hint_file::{load_hint, replace_hint};
+
+/// The largest length of [`EpochRecord::statement`]. The chain's text adds the epoch and its base.
+pub const MAX_STATEMENT_BYTES: usize = 160;
+/// The largest encoding of a [`RecoveryStep`].
+pub const MAX_STEP_BYTES: usize = 512 << 10;
+const FILE_NAMES: [&str; 2] = ["epoch", "epoch.copy"];
+
+/// How an epoch starts. All of its replicas have the same record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// The epoch's id and base.
+    pub start: EpochStart,
+    /// The [creation time](crate::cluster_id) of the cluster, unless its log has none yet.
+    pub creation_time_ms: Option<u64>,
+    /// The Unix time of the recovery, which exceeds that of each earlier one that it knew of.
+    pub time_ms: u64,
+    /// The operator's text: who recovers the region, and on what grounds.
+    pub statement: String,
+    /// The hashes of the member sets that the base lacks.
+    pub lost_sets: Vec<Hash>,
+    /// The commands of the epoch's first block.
+    pub requests: Vec<Request>,
+}
+
+impl Format for EpochRecord {
+    const TAG: Tag = Tag::EpochRecord;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V4
+    }
+}
+
+impl EpochRecord {
+    /// Returns the epoch's number, which counts the region's recoveries.
+    pub fn get_number(&self) -> u64 {
+        get_epoch_number(self.start.id)
+    }
+
+    /// Returns the text that the chain records.
+    pub fn format_reason(&self) -> String {
+        let (number, EpochStart { base, may_lack_commits, .. }) = (self.get_number(), self.start);
+        let loss = if may_lack_commits { "later blocks may be lost" } else { "no block is lost" };
+        format!("epoch {number} starts after height {}; {loss}: {}", base.index, self.statement)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        validate_statement(&self.statement)?;
+        let is_command = |request: &Request| matches!(request, Request::Administer(_));
+        (self.requests.iter().all(is_command).then_some(()))
+            .ok_or_else(|| "the first block of an epoch has only operators' commands".to_owned())
+    }
+
+    /// Returns the later of the intact copies.
+    pub(crate) fn load(disk: &dyn Disk) -> Option<Self> {
+        let load_copy = |name| Self::decode(&load_hint(disk, name)?).ok();
+        FILE_NAMES.into_iter().filter_map(load_copy).max_by_key(|it| (it.get_number(), it.time_ms))
+    }
+
+    pub(crate) fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        FILE_NAMES.into_iter().try_for_each(|name| replace_hint(disk, name, &self.encode()))
+    }
+}
+
+fn validate_statement(statement: &str) -> Result<(), String> {
+    let is_valid = !statement.trim().is_empty() && statement.len() <= MAX_STATEMENT_BYTES;
+    is_valid.then_some(()).ok_or_else(|| {
+        format!("the statement must not be blank or exceed {MAX_STATEMENT_BYTES} bytes")
+    })
+}
+
+/// A request to one replica, whose reply is its [`ReplicaReport`] after the step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Changes nothing.
+    Report {
+        /// Selects [`ReplicaReport::terms`].
+        heights: Vec<u64>,
+        /// Selects [`ReplicaReport::are_trees_contained`].
+        block_trees: Vec<TreeHead>,
+    },
+    /// Seals the replica for the epoch with this id.
+    Seal(u64),
+    /// Starts the epoch for which the same process was sealed.
+    Start(Box<EpochRecord>),
+}
+
+impl RecoveryStep {
+    /// Asks for a report without any comparison.
+    pub const REPORT: Self = Self::Report { heights: Vec::new(), block_trees: Vec::new() };
+}
+
+impl Format for RecoveryStep {
+    const TAG: Tag = Tag::RecoveryStep;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V4
+    }
+}
+
+/// What one replica's host still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The replica's region and index.
+    pub address: (RegionId, u8),
+    /// Its log, which is empty during a suspension.
+    pub log: LogReport,
+    /// What it waits for, if it is quarantined or under repair.
+    pub suspension: Option<String>,
+    /// Whether it knows a leader.
+    pub has_leader: bool,
+    /// See [`EpochRecord::creation_time_ms`].
+    pub creation_time_ms: Option<u64>,
+    /// The [`EpochRecord::time_ms`] of its last record, or 0.
+    pub epoch_time_ms: u64,
+    /// The commit index beside its signing key.
+    pub recorded_commit: Option<CommittedEntry>,
+    /// The commit index in its data directory, which can outlive the end of the log.
+    pub recorded_height: u64,
+    /// The member sets beside its signing key.
+    pub recorded_sets: Vec<MemberSet>,
+    /// Its signing keys.
+    pub keys: Vec<PublicKey>,
+    /// The last block that it has executed. The next three fields are as of that or a later one.
+    pub executed_height: u64,
+    /// The region's member sets, with the one that is not endorsed yet.
+    pub member_sets: Vec<MemberSet>,
+    /// The region's credentials.
+    pub credentials: CredentialState,
+    /// Whether the region has an alarm about its own history.
+    pub has_history_alarm: bool,
+    /// The term at each selected height, or 0 beyond the end of the log.
+    pub terms: Vec<u64>,
+    /// Whether the chain has each selected tree, or `None` if it is not executed that far.
+    pub are_trees_contained: Vec<Option<bool>>,
+}
+
+impl Format for ReplicaReport {
+    const TAG: Tag = Tag::ReplicaReport;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V4
+    }
+}

@@ -1,0 +1,96 @@
+//! The steps of a [recovery](crate::epoch), which need no leader.
+
+use std::io;
+
+use futures_channel::oneshot;
+use zledger_consensus::LogSource;
+use zledger_merkle::compute_tree_head;
+use zledger_types::service::ServiceError;
+use zledger_types::{Hash, MemberSet, TreeHead};
+
+use super::Service;
+use crate::commit_record::load_commit_index;
+use crate::epoch::{RecoveryStep, ReplicaReport};
+use crate::{ConsensusInput, Ports};
+
+/// Exceeds the heights or trees that a recovery compares.
+const MAX_COMPARISON_COUNT: usize = 1024;
+
+impl<P: Ports> Service<P> {
+    /// Runs `step`. `recorded_sets` are the member sets that the host keeps beside the signing key.
+    pub async fn run_recovery_step(
+        &self,
+        step: RecoveryStep,
+        recorded_sets: Vec<MemberSet>,
+    ) -> Result<ReplicaReport, ServiceError> {
+        let (heights, block_trees) = match &step {
+            RecoveryStep::Report { heights, block_trees } => (heights.clone(), block_trees.clone()),
+            _ => Default::default(),
+        };
+        if heights.len().max(block_trees.len()) > MAX_COMPARISON_COUNT {
+            let cause =
+                format!("a report compares at most {MAX_COMPARISON_COUNT} heights or trees");
+            return Err(ServiceError::Unsupported(cause));
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.ports.send(ConsensusInput::Recovery { step, reply });
+        let log = receiver.await.map_err(|_| self.describe_unavailability())?;
+        let (context, log) = (&self.context, log.map_err(ServiceError::Unsupported)?);
+        let (health, history) = (&context.health, &context.history);
+        // It is read first, so that the view includes it.
+        let executed_height = history.get_height();
+        let view = history.get_view();
+        let stored_height = history.log.get_last_index();
+        let find_term = |&height: &u64| match height {
+            _ if height == log.last.index => Ok(log.last.term),
+            _ if height > log.last.index => Ok(0),
+            // The entries that wait for their sync are known only if all have one term.
+            _ if height > stored_height => {
+                let term = history.log.get_term(stored_height)?;
+                Ok(if term == log.last.term { term } else { 0 })
+            }
+            _ => history.log.get_term(height),
+        };
+        let is_contained = |tree: &TreeHead| match tree.size {
+            // The other regions keep the heads that a readmission has given up.
+            size if view.administration.readmissions.is_lost_height(size) => Ok(Some(true)),
+            size if size > executed_height => Ok(None),
+            size => Ok(Some(compute_tree_head(&history.files.blocks.tree, size)? == *tree)),
+        };
+        let (terms, are_trees_contained, recorded_height) =
+            self.read_history(usize::MAX, |_| {
+                let terms = heights.iter().map(find_term).collect::<io::Result<_>>()?;
+                let trees = block_trees.iter().map(is_contained).collect::<io::Result<_>>()?;
+                Ok((terms, trees, load_commit_index(&*health.disk)))
+            })?;
+        let chain = view.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
+        Ok(ReplicaReport {
+            address: (context.region(), context.replica()),
+            log,
+            suspension: context.suspension_reason.lock().clone().filter(|_| context.is_suspended),
+            has_leader: context.get_leader().is_some(),
+            creation_time_ms: context.cluster_id.find_creation_time(),
+            epoch_time_ms: health.get_epoch_record().map_or(0, |record| record.time_ms),
+            recorded_commit: health.host_record.get_entry(),
+            recorded_height,
+            recorded_sets,
+            keys: context.keys.list_public_keys(),
+            executed_height,
+            member_sets: chain.chain(&view.membership.pending).cloned().collect(),
+            credentials: (&*view.administration).into(),
+            has_history_alarm: context.get_history_alarm_kind().is_some(),
+            terms,
+            are_trees_contained,
+        })
+    }
+
+    /// Returns the hashes of the member sets that the start of the replica's epoch has given up.
+    pub fn list_lost_sets(&self) -> Vec<Hash> {
+        self.context.health.get_epoch_record().map_or(Vec::new(), |it| it.lost_sets.clone())
+    }
+
+    /// Makes the consensus actor fail with `cause`, so that the replica is opened again.
+    pub fn request_restart(&self, cause: &str) {
+        self.context.health.record_failure(&io::Error::new(io::ErrorKind::Interrupted, cause));
+    }
+}

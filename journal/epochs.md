@@ -1,0 +1,70 @@
+# Epochs
+
+## Problem
+
+Release 0.3 had three ways to restart a region without a quorum: an attestation on each host, `backup check` with `restore --whole-region`
+on each host, and `resume-local-writes`. Each was a special case of an ordinary election. A restored log outranked every other by its term
+without having won an election, so restored and unrestored replicas had to compare logs, probe ports and report commits to each other. About
+25 bugs were in that code, and each fix added a message or a wait. A restore without a surviving commit index lost blocks and printed `not checked`.
+
+## Design
+
+An epoch is a new Raft group whose first log is an old member's. `zledger region recover` runs over the API:
+
+1. It reads a report from every replica, and checks them. A refusal has changed nothing.
+2. It seals them. A sealed replica durably leaves its epoch, so its log is final, and a sealed majority stops the old epoch.
+3. It repeats the checks, selects the newest log, and starts the replicas. They have promised nothing in the new epoch, so they are proven
+   whatever their disks lost. They vote only for a log that reaches the base. That is the one rule that elections gain.
+
+A backup takes part as a replica that was restored from it, so `backup restore` has one mode. The recovery is lossless if the intact disks
+intersect every majority. Otherwise the operator must repeat the base's height, and the first block records the possible loss.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where does the command run? | On each host, with files between them: three steps on four to seven hosts, and no comparison of their logs | On the operator's client. The cost is that an operator's credential suffices, where an attestation took a shell on the host. A replica with an empty or old log checks it against that log |
+| One phase or two? | One, with the choice left to the election. Between the report and the start, a leader that the operator cannot reach can commit with one forgotten and one new acknowledgement. With a comparison at the start instead, the epoch can start on just the replicas that are behind | Seal, then start |
+| How do messages carry the epoch? | A new envelope: four senders, and every accessor of a message | The tag that already tells two clusters apart has the epoch's id |
+| Are the term ranges kept? | Terms from 1 in each epoch: backups, the commit index beside the key and the sessions between regions all order by term, and the logs of 0.1 to 0.3 need the boundary to execute | An epoch's id is its first term, at a random offset in its range. No election reads the range |
+| What does the chain record? | A new control of version 4: no record before the activation, and a change of every verifier | `RecordAttestation`, signed by the epoch's first leader |
+| When does another host join? | At the first message: in an even group it could be elected with a given-up log | Once the first block is committed, as a replica that is behind |
+| Which of two epochs is later? | The higher number: one host of an epoch 2 that a second recovery knew nothing of would pull the running epoch 1 into its own | The number and the operator's time must both agree |
+
+A start erases the evidence that a disk was behind. So an interrupted recovery passes on its base and its possible loss, or the next one
+would find a majority of intact disks. The model refutes the protocol without either.
+
+## Wrong guesses
+
+- I expected the model to refute a protocol without the seal. With three members it does not: the voters' own comparison of logs covers
+  it. The loss takes five, which have too many states, so a test replays that path in the model.
+- The first model let a seal be delivered twice, and found a loss: a wiped replica is sealed and started again by the same recovery, and
+  then counts as proven. The coordinator sends each step once, and a start is bound to the process that was sealed.
+- The first selection took the newest log of any member. The randomized test with changes of voters then stalled, because only a member
+  that is no voter had the base.
+- A replica that starts an epoch in place had its execution confirmed long before, and reported itself ready before the first block.
+
+## The wait for the other regions
+
+After a recovery or an unproven election, writes waited until each peer's gateway had verified a new head. A deposed gateway does that
+without knowing of the lost head that its successor recorded, as in [a cancellation](cancellation.md#a-confirmation-by-a-deposed-leader).
+From version 4 the wait needs the peer's committed record too. Release 0.3 reports none, so before that the fault model states it.
+
+## Checks
+
+| Model, three members | States | Result |
+|---|---|---|
+| One recovery at any time, one lost disk, two entries | 131,234 | Safe |
+| Two recoveries, either interrupted at any step | 604,530 | Safe |
+| Without the minimum log, the separation, the join as behind, or either inheritance | | Counterexamples |
+
+## Limits
+
+- Member sets still roll back with the log. A region whose keys were all rotated after its last backup cannot be recovered, and a majority
+  of a lost set can run as a second copy.
+- Heads, receipts and clients do not carry the epoch, and a readmission numbers its own.
+- A head of another region is compared by its root only if the selected replica has executed that far. Above its stored commit index, only
+  the height is compared, and a difference leads to an alarm after the start.
+- A restored replica takes only signed blocks as committed. If a change of members is above those, the recovery needs a majority of the
+  former voters too.
+- A replica that starts an epoch with an empty disk is proven, so it copies the log instead of installing a snapshot.
+- A log that ends inside the blocks of a readmission is refused only because the other regions have seen a greater height.
+- An export has the statement as an event, but `audit replay` does not list it as an incident.
