@@ -137,9 +137,15 @@ impl World {
             && !self.scenario.omits_small_region_recovery
             && self.scenario.min_voter_count <= MAX_SMALL_VOTER_COUNT
             && self.list_replicas(region).any(|it| has_state(it, RecoveryState::DataLost));
+        // A replica that has joined an epoch is behind until it catches up, whatever its disk has.
+        let lacks_joined_voters = self.list_services(region).any(|(_, service)| {
+            let status = service.get_status();
+            status.epoch > 0 && status.waiting_for.is_some_and(|it| it.contains("too many disks"))
+        });
         if !self.recoveries.contains_key(&region)
             && (self.has_sealed_member(region)
-                || ((lacks_voter || is_small_and_damaged) && !self.has_leader(region)))
+                || ((lacks_voter || is_small_and_damaged || lacks_joined_voters)
+                    && !self.has_leader(region)))
         {
             self.begin_recovery(region, false);
         }
