@@ -10,9 +10,10 @@ use zledger_consensus::{
 use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::view::RegionView;
-use zledger_types::{Block, ProtocolVersion, Request, Signer};
+use zledger_types::{Block, Command, Control, ProtocolVersion, RebuildStep, Request, Signer};
 
 use crate::consensus_actor::Leadership;
+use crate::history::decode_block;
 use crate::identity::Identity;
 use crate::message::find_entry_version;
 
@@ -82,6 +83,30 @@ pub(crate) fn find_loss_height(
     Ok(0)
 }
 
+/// Returns whether the log up to `last_height` has only a prefix of a readmission's rebuild blocks,
+/// which have a term of their own. `is_rebuilding` is the state at `executed_height`.
+pub(crate) fn has_partial_rebuild(
+    log: &impl LogSource,
+    (executed_height, is_rebuilding): (u64, bool),
+    last_height: u64,
+) -> io::Result<bool> {
+    if last_height <= executed_height {
+        return Ok(is_rebuilding);
+    }
+    let read_step = |height: u64| {
+        let block = decode_block(&log.read_entries(height, height + 1, u64::MAX)?[0])?;
+        io::Result::Ok(match block.commands.into_iter().next() {
+            Some(Command::Control(Control::Rebuild(step))) => Some(step),
+            _ => None,
+        })
+    };
+    let has_begun = match find_term_start(log, executed_height, last_height)? {
+        height if height == executed_height => is_rebuilding,
+        height => matches!(read_step(height)?, Some(RebuildStep::Begin(..))),
+    };
+    Ok(has_begun && !matches!(read_step(last_height)?, Some(RebuildStep::Complete(_))))
+}
+
 /// It is false for the elections at a region's creation, which are never proven.
 fn has_payload_below(log: &impl LogSource, end_height: u64) -> io::Result<bool> {
     for height in 1..end_height {
@@ -133,4 +158,51 @@ pub fn restore_directory(
     let mut identity = Identity::new(signer, DiskOrigin::RolledBack, index_secret);
     identity.version = version;
     identity.store(&**disk)
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::{ReadmissionRequest, RegionId, TreeHead};
+
+    use super::*;
+
+    struct MemoryLog(Vec<Entry>);
+
+    impl LogSource for MemoryLog {
+        fn read_entries(&self, first_index: u64, end_index: u64, _: u64) -> io::Result<Vec<Entry>> {
+            Ok(self.0[first_index as usize..end_index as usize].to_vec())
+        }
+
+        fn get_term(&self, index: u64) -> io::Result<u64> {
+            Ok(self.0[index as usize].term)
+        }
+    }
+
+    #[test]
+    fn rebuild_is_partial_from_its_first_block_until_its_last() {
+        let base = TreeHead { size: 1, root: Default::default() };
+        let request =
+            ReadmissionRequest { region: RegionId(0), epoch: 1, base, attestation: String::new() };
+        let steps = [
+            (0, None),
+            (1, None),
+            (5, Some(RebuildStep::Begin(request, Default::default()))),
+            (5, None),
+            (5, Some(RebuildStep::Complete(Vec::new()))),
+            (9, None),
+        ];
+        let entries = (0..).zip(steps).map(|(index, (term, step))| {
+            let commands = Vec::from_iter(step.map(Control::Rebuild).map(Command::Control));
+            let payload = Block { commands, ..Block::default() }.encode().into();
+            Entry { index, term, payload, ..Entry::default() }
+        });
+        let (log, partial_heights) = (MemoryLog(entries.collect()), 2..4);
+        for last_height in 0..6 {
+            for height in 0..=last_height {
+                let executed = (height, partial_heights.contains(&height));
+                let is_partial = has_partial_rebuild(&log, executed, last_height).unwrap();
+                assert_eq!(is_partial, partial_heights.contains(&last_height), "{executed:?}");
+            }
+        }
+    }
 }

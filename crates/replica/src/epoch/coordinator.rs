@@ -216,6 +216,13 @@ async fn plan_recovery(
     let members = BTreeSet::from_iter(members.chain([selection.source]));
 
     let mut problems = Vec::new();
+    if source.has_partial_rebuild {
+        problems.push(format!(
+            "the log of replica {} ends within the rebuild blocks of a readmission. Repeat the \
+             command if it is still executing them; otherwise restore it from the backup again",
+            selection.source
+        ));
+    }
     for &replica in &members {
         let is_absent = options.absent_replicas.contains(&replica);
         match reports.get(&replica).filter(|report| report.suspension.is_none()) {

@@ -151,6 +151,8 @@ pub struct ReplicaReport {
     pub credentials: CredentialState,
     /// Whether the region has an alarm about its own history.
     pub has_history_alarm: bool,
+    /// Whether its log ends within the rebuild blocks of a readmission.
+    pub has_partial_rebuild: bool,
     /// The term at each selected height, or 0 beyond the end of the log.
     pub terms: Vec<u64>,
     /// Whether the chain has each selected tree, or `None` if it is not executed that far.

@@ -11,6 +11,7 @@ use zledger_types::{Hash, MemberSet, TreeHead};
 use super::Service;
 use crate::commit_record::load_commit_index;
 use crate::epoch::{RecoveryStep, ReplicaReport};
+use crate::restore::has_partial_rebuild;
 use crate::{ConsensusInput, Ports};
 
 /// Exceeds the heights or trees that a recovery compares.
@@ -57,11 +58,19 @@ impl<P: Ports> Service<P> {
             size if size > executed_height => Ok(None),
             size => Ok(Some(compute_tree_head(&history.files.blocks.tree, size)? == *tree)),
         };
-        let (terms, are_trees_contained, recorded_height) =
-            self.read_history(usize::MAX, |_| {
+        let executed = (executed_height, view.administration.readmissions.is_rebuilding);
+        let (terms, are_trees_contained, recorded_height, has_partial_rebuild) = self
+            .read_history(usize::MAX, |_| {
                 let terms = heights.iter().map(find_term).collect::<io::Result<_>>()?;
                 let trees = block_trees.iter().map(is_contained).collect::<io::Result<_>>()?;
-                Ok((terms, trees, load_commit_index(&*health.disk)))
+                // Only the replica with the selected log is asked for terms.
+                let is_partial = !heights.is_empty()
+                    && has_partial_rebuild(
+                        &history.log,
+                        executed,
+                        stored_height.min(log.last.index),
+                    )?;
+                Ok((terms, trees, load_commit_index(&*health.disk), is_partial))
             })?;
         let chain = view.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
         Ok(ReplicaReport {
@@ -79,6 +88,7 @@ impl<P: Ports> Service<P> {
             member_sets: chain.chain(&view.membership.pending).cloned().collect(),
             credentials: (&*view.administration).into(),
             has_history_alarm: context.get_history_alarm_kind().is_some(),
+            has_partial_rebuild,
             terms,
             are_trees_contained,
         })
