@@ -157,6 +157,11 @@ recomputes, until a later event depends on those balances. The replicas must fin
 So the outbox's reads have moved behind the drain, into the background budget, and are not saved. At 8 MiB/s, the reference's 200 MB delay the next snapshot by about 25 s.
 A snapshot that is overdue during a drain forces the comparison, and its reads, at once.
 
+**No fault of the model gives a wrong plan, so none is undone.** A corrupt, stale or foreign outbox fails its proof against the root in memory
+(`corrupt_outbox_stops_the_gateway_before_it_proposes_outcomes`), a deposed leader's plan is right or not at the cursor, and the log has checksums. What remains is a leader
+that computes wrongly. It can as well change a request's amount, which Raft also commits, so the guarantees name that fault once, for all proposals. A command that
+corrects `held` was rejected: a wrong refund may have been spent, and an operator's way to set balances is a larger risk than the one it repairs.
+
 ## Step B: postponed flushes
 
 In a drain, the maintainer groups a full memtable's pairs by key range, adds a run's Bloom filter, and writes nothing. Eight such tables later become one run, so
