@@ -218,3 +218,4 @@ rebuild has added its approval. Checkpoints in between are valid if the approvin
 | `Complete` and `DecideHolds` wrote to the last record, which was now the other region's approval. The auditor's rules had the same assumption | The watcher, on real processes |
 | The auditor rejected every checkpoint between the two rebuilds. The wrong guess was that the restored region's abstention allows none | The same |
 | A rebuild recorded a peer's member set that was above its certified head. The new epoch sent it to that peer, whose gateway was 1.2 s behind its executor, and raised a rollback alarm about itself. This needed only one lost region | Seed 13200098 with `--size 3x1 --lose-regions true` |
+| With two regions, the survivor logged an error for a cut that omits the other, which no majority can. It was right to propose nothing | Seed 13201056 with `--lose-regions true` |

@@ -398,7 +398,14 @@ impl<S: GatewayStore> GlobalMember<S> {
         self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
         let Some(cut) = self.log.select_mergeable(cut) else { return };
         if let Err(error) = cut.reconcile() {
-            tracing::error!(%error, "skipped a checkpoint");
+            // The remaining regions can be too few to omit one whose holds they have ended.
+            let is_omitted = |region| {
+                cut.get_head(self.region).is_some_and(|head| cut.is_excluded_by(head, region))
+            };
+            let regions = (0..cut.0.len() as u8).map(RegionId);
+            if 2 * regions.filter(|&region| !is_omitted(region)).count() > cut.0.len() {
+                tracing::error!(%error, "skipped a checkpoint");
+            }
             return;
         }
         self.consensus.propose(CheckpointProposal { time_ms, cut }.encode().into());
