@@ -163,15 +163,13 @@ def readmit_region(cluster: Cluster, replica_count: int, report: Callable[[str],
     report(f"requested after height {request['base_height']}, in {memory_gib:.1f} GiB")
     cluster.run_client("admin approve-readmission backup/readmission-request.json")
     report("approved")
-    indexes = ",".join(map(str, range(replica_count)))
     plan, memory_gib = cluster.run_client(
-        f"backup readmit backup --stopped-replica {indexes} --indeterminate deliver "
-        "--justification measurement"
+        "backup readmit backup --indeterminate deliver --justification measurement"
     )
     counts = {name: count for name, count in plan.items() if name.endswith("_count")}
     report(f"planned {counts}, in {memory_gib:.1f} GiB")
     restores = [
-        f"backup restore backup --config replicas/sg-{index}/server.toml --whole-region"
+        f"backup restore backup --config replicas/sg-{index}/server.toml"
         for index in range(replica_count)
     ]
     with ThreadPoolExecutor(replica_count) as pool:
@@ -179,6 +177,19 @@ def readmit_region(cluster: Cluster, replica_count: int, report: Callable[[str],
         report(f"restored, in {memory_gib:.1f} GiB each")
         restarts = [f"dev restart --dir . sg {index}" for index in range(replica_count)]
         list(pool.map(cluster.run_command, restarts))
+    command = f"region recover sg --statement lost --timeout {TIMEOUT_SECONDS}"
+    remedies: list[str] = []
+
+    def read_remedy() -> bool:
+        """The recovery names the loss to accept once every replica answers."""
+        arguments = [str(cluster.binary), *command.split()]
+        refusal = subprocess.run(arguments, cwd=cluster.directory, capture_output=True, check=False)
+        remedies.extend(re.findall(r"--accept-loss-above \d+", refusal.stderr.decode()))
+        return bool(remedies)
+
+    wait_until("the replicas run", read_remedy)
+    cluster.run_command(f"{command} {remedies[-1]}")
+    report("recovered")
 
 
 def settle_transfer(cluster: Cluster, source: str, destination: str) -> None:
