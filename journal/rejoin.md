@@ -178,10 +178,11 @@ With a third image, the checker reports `Durability`, and the same seed passes w
 
 - The simulator's power cut is a last phase, on a recovered cluster. The setting is active during the random faults, but no fault there keeps a host
   down on purpose. The phase lacks a simultaneous outage, a drain and a member change in progress. It has run on 320 seeds, not 10,000.
-- An idle region of seven processes, with its keys on another volume, settled again 11 s after its setting was recorded and its power cut, in three runs.
-  That time is not measured on a 3 x 7 cluster under load, and `bench` and `checks/promises` have no such fault. It is at least 10 s after the
+- A region of a local 3 x 7 cluster under 7,600 transfers/s, with its keys on another volume, settled again 12.1 to 13.5 s after the restart of six
+  replicas, in three runs. A cut right after `set` once found no stored setting, so `set` now waits for that.
+  That time is not measured on separate hosts or at full load, and `bench` and `checks/promises` have no such fault. It is at least 10 s after the
   last start, and up to 20 s with an unreachable region. A replica consents only once it has executed its stored log.
-- `waiting_for` still names only the silent voter and the attestation. It does not say that a recovery quorum is pending, or which replica
+- `waiting_for` still names only the silent voter and `region recover`. It does not say that a recovery quorum is pending, or which replica
   withholds its consent. Only that replica's log warns, and only about its key's directory.
 - `recovery-quorum set` only warns if a key is on the data volume, as in every `dev up` cluster, or the region has six voters or fewer. No alert covers that.
 - A missing record beside the key is written again at the start, so that replica consents like one that was restored from an image.

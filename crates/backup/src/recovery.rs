@@ -165,6 +165,11 @@ impl ApiTransport<'_> {
                 clients.zip(statuses).filter_map(|(it, status)| Some((it, status.ok()?)));
             let statuses = Vec::from_iter(statuses);
             for (client, status) in &statuses {
+                ensure!(
+                    status.epoch <= number,
+                    "a concurrent recovery has replaced epoch {number} with epoch {}",
+                    status.epoch
+                );
                 if status.epoch == number && status.waiting_for.is_none() {
                     let alarms = status.alarms.iter().filter(|it| it.region == status.region);
                     return Ok((client, alarms.count()));

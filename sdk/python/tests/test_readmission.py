@@ -44,7 +44,9 @@ def readmit_region(cluster: LocalCluster, backup: Path, receipt_file: Path) -> s
     report = run_client_command(
         cluster, "backup", "readmit", backup, *verdict, "--receipts", receipt_file
     )
-    restored = run_zledger("backup", "restore", backup, "--config", replica / "server.toml", "--json")
+    restored = run_zledger(
+        "backup", "restore", backup, "--config", replica / "server.toml", "--json"
+    )
     cluster.run_command("restart", "sg", 0)
     loss = f"--accept-loss-above={json.loads(restored)['last_height']}"
     run_client_command(cluster, "region", "recover", "sg", "--statement=erased", loss)

@@ -121,7 +121,7 @@ pub async fn recover_region(
     options: &RecoveryOptions,
 ) -> Result<RecoveryOutcome, String> {
     validate_statement(&options.statement)?;
-    let (mut reports, errors) =
+    let (mut reports, mut errors) =
         run_steps(transport, &options.replicas, &RecoveryStep::REPORT).await;
     require_needed(&reports, options)?;
     let participants = plan_recovery(transport, &reports, &errors, options).await?.participants;
@@ -132,7 +132,8 @@ pub async fn recover_region(
     let max_term = reports.values().flat_map(list_terms).max().unwrap_or(0);
     let id = create_epoch_id(max_term, options.random);
     let add_remedy = |cause| format!("{cause}\nReplicas are sealed until a recovery succeeds");
-    let (sealed, errors) = run_steps(transport, &participants, &RecoveryStep::Seal(id)).await;
+    let (sealed, refusals) = run_steps(transport, &participants, &RecoveryStep::Seal(id)).await;
+    errors.extend(refusals);
     reports.retain(|replica, _| !participants.contains(replica));
     reports.extend(sealed);
     let plan = plan_recovery(transport, &reports, &errors, options).await.map_err(add_remedy)?;

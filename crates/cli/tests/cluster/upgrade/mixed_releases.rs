@@ -306,6 +306,7 @@ async fn region_that_the_previous_release_restored_and_attested_is_upgraded_and_
     }
     ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
     controller.restart(&replicas[2]).await.unwrap();
+    controller.wait_until_ready(&replicas[2], TIMEOUT).await.unwrap();
     deployment.upgrade_replicas("sg", [2, 0, 1]).await;
     ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
 
