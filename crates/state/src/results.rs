@@ -184,8 +184,14 @@ impl BlockResults {
         first_index: u32,
         indexes: Range<u32>,
     ) -> Vec<Hash> {
-        let weight = block.commands.iter().map(Command::get_weight).sum::<usize>();
-        let mut leaves = Vec::with_capacity(indexes.len().min(block.requests.len() + weight));
+        // A run of releases is one event.
+        let estimate_event_count = |command: &Command| match command.get_outcomes() {
+            Some((_, outcomes)) => 2 * outcomes.refusals.len() + 1,
+            None => command.get_weight(),
+        };
+        let event_count =
+            block.requests.len() + block.commands.iter().map(estimate_event_count).sum::<usize>();
+        let mut leaves = Vec::with_capacity(indexes.len().min(event_count));
         let mut buffer = Vec::new();
         self.visit_parts(block, first_index, indexes, |part| match part {
             Part::Event(event) => {

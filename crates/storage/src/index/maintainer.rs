@@ -17,7 +17,7 @@ use super::run::{Run, RunDescriptor, RunScanner};
 use super::run_writer::RunWriter;
 use super::summary::ShardRewrite;
 use super::version::{RunSet, Table, Version};
-use super::{Flush, Pair, Shared, compute_fingerprint};
+use super::{Flush, Ingest, Pair, Shared, compute_fingerprint};
 use crate::format::remove_obsolete_file;
 
 /// An entry of the summary has a fifth of the size of a pair.
@@ -171,10 +171,14 @@ impl IndexMaintainer {
     }
 
     fn preallocate_memtable(&self) {
-        if self.shared.ingest.lock().preallocated_memtable.is_none() {
-            let memtable = Memtable::new(self.shared.options.memtable_entries);
-            self.shared.ingest.lock().preallocated_memtable = Some(memtable);
-        }
+        let Shared { ingest, options, .. } = &*self.shared;
+        let create_memtable = match &*ingest.lock() {
+            Ingest { preallocated_memtable: Some(_), .. } => return,
+            Ingest { are_flushes_postponed: true, .. } => Memtable::for_bulk_inserts,
+            _ => Memtable::new,
+        };
+        let memtable = create_memtable(options.memtable_entries);
+        ingest.lock().preallocated_memtable = Some(memtable);
     }
 
     /// Returns the most urgent work. The inputs of a started job stay until it is installed, so

@@ -24,9 +24,19 @@ struct Slot {
 
 impl Memtable {
     pub fn new(capacity: usize) -> Self {
+        Self::with_bucket_count(capacity, 2 * capacity)
+    }
+
+    /// Returns a memtable for a burst of inserts, after which it is compacted. Its chains are eight
+    /// times as long, but its heads stay in the CPU cache. See `journal/drain-cost.md`.
+    pub fn for_bulk_inserts(capacity: usize) -> Self {
+        Self::with_bucket_count(capacity, capacity.div_ceil(4))
+    }
+
+    fn with_bucket_count(capacity: usize, bucket_count: usize) -> Self {
         assert!(u32::try_from(capacity).is_ok(), "memtable capacity {capacity} exceeds 32 bits");
         Self {
-            heads: (0..2 * capacity).map(|_| AtomicU32::default()).collect(),
+            heads: (0..bucket_count).map(|_| AtomicU32::default()).collect(),
             slots: (0..capacity).map(|_| Slot::default()).collect(),
             length: AtomicUsize::new(0),
         }
