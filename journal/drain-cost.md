@@ -133,7 +133,28 @@ step did not change show the noise; a run at a load of over 100 was 37% slower t
 A real executor runs for a millisecond at a time, so it starts each block with cold ones: inserting an id takes 23 ns instead of 6 to 13, and decoding twice as long.
 The node and the log were wrong suspects. Most of their 700 ns was the live load's rounds, divided by a long drain; without those they take about 45 ns. The test bed's relay takes 50 ns per transfer, once.
 
-Loading 128 bucket heads of the memtable ahead of their inserts gained nothing: 70% of the time moved into those loads. It was dropped.
+On an EPYC with 3 x 7 replicas, 3 million accounts and steal time, steps 1 to 5 lowered the executor to 491 ns, and the unpaced drain to 8.0 s. The earlier build had taken 9.3
+and 9.6 s on another such machine, with 8 million accounts. The links then [limited it](wan-transport.md#a-stall-is-no-measurement). Each is one run.
+
+### What remains
+
+The aim was 350 ns for a follower. Without the live load, it takes about 430: 330 in the executor, 55 for the id index's compaction, and 45 in the node and the log. A quarter is cache misses.
+A loop of random prefetches takes 15 ns per line on the Xeon, even on huge pages, which a replica's heap has. A transfer touches about three cold lines for its accounts, and one at its signing point.
+
+| Option | Result |
+|---|---|
+| Loading 128 bucket heads of the memtable ahead of their inserts | No gain: 70% of the time moved into those loads |
+| **An eighth of the buckets for a memtable in a drain** | An insert takes 12 to 13 ns instead of 19 to 20, in three runs of a benchmark that evicts the caches between blocks. Not measured in a replica |
+| Prefetching the slots and the row of later payees inside the loop that credits (c9812039, not on main) | Slower. In `measure_delivery`, three runs: a credit 68 to 74 ns instead of 43 to 44, and a release 77 to 105 instead of 67 to 70 |
+| The same in groups of 16 (de634944, not on main) | Slower: 53 to 58, and 74 to 77 |
+| Two interleaved SHA-NI streams | Not built. At most 15 ns, and 130 on the leader, for unsafe code |
+| An events' tree of runs, without a node per credit | Not built. About 15 ns |
+
+### A snapshot in mid-drain
+
+The profiles had flushes, the comparison of plans and a snapshot inside the drain. A burst postpones a snapshot for 4 million units of work plus the account count. The reference's 13 million
+deliveries stay below that with 18 million accounts, but not with the 3 or 8 million of the shorter experiments, where every replica then read its outbox after all. A prepared delivery now
+executes in about 170 ns, against 660 in release 0.3, so it counts a third towards that limit. A restart in mid-drain was not timed.
 
 ### The fixed time
 

@@ -201,6 +201,10 @@ impl Executor {
         }
         let was_idle = self.schedule.is_idle();
         self.schedule.record_block(executed.get_weight() as u64, has_writes);
+        let prepared = commands.iter().filter(|command| {
+            matches!(command, Command::DeliverPackedHolds(..) | Command::DeliverPlannedOutcomes(..))
+        });
+        self.schedule.record_prepared_deliveries(prepared.map(|it| it.get_weight() as u64).sum());
         if *is_signing_point {
             let now = ports.now();
             self.schedule.record_signing_point(now.monotonic_us);

@@ -17,6 +17,9 @@ const BURST_STAGGER_US: u64 = 1_000_000;
 const IDLE_INTERVAL_DIVISOR: u64 = 8;
 /// During a burst, a snapshot waits for this multiple of the interval and half the account count.
 const BURST_DELAY_FACTOR: u64 = 2;
+/// In that limit, this many packed holds or planned outcomes count as one transfer, which takes as
+/// long to execute again. A snapshot in a drain forces all the work that the drain defers.
+const PREPARED_DELIVERIES_PER_TRANSFER: u64 = 3;
 
 /// Returns whether to write a new base instead of a delta of `row_count` accounts. An idle replica
 /// does so sooner, so that its deltas under load are small.
@@ -49,6 +52,8 @@ pub(crate) enum Urgency {
 #[derive(Debug, Default)]
 pub(crate) struct SnapshotSchedule {
     weight_since_snapshot: u64,
+    /// The part of that which is packed holds and planned outcomes.
+    prepared_weight: u64,
     window_weight: u64,
     window_start_us: u64,
     /// The time since the last window with a burst, if there was one.
@@ -73,6 +78,11 @@ impl SnapshotSchedule {
         }
     }
 
+    /// Records that `weight` of the last block was packed holds and planned outcomes.
+    pub fn record_prepared_deliveries(&mut self, weight: u64) {
+        self.prepared_weight += weight;
+    }
+
     pub fn record_signing_point(&mut self, now_us: u64) {
         self.is_idle = now_us - *self.quiet_since_us.get_or_insert(now_us) >= IDLE_DELAY_US;
         if now_us - self.window_start_us >= BURST_WINDOW_US {
@@ -83,14 +93,17 @@ impl SnapshotSchedule {
     }
 
     pub fn record_snapshot(&mut self) {
-        self.weight_since_snapshot = 0;
+        (self.weight_since_snapshot, self.prepared_weight) = (0, 0);
     }
 
     pub fn get_urgency(&self, conditions: Conditions) -> Urgency {
         let Conditions { interval, account_count, delta_row_count, rank, is_draining } = conditions;
         // Each replica's limit is up to a quarter lower, so that they do not all write at once.
-        let has_reached =
-            |limit: u64| self.weight_since_snapshot >= limit - limit / 4 * rank.0 / rank.1;
+        let stagger_limit = |limit: u64| limit - limit / 4 * rank.0 / rank.1;
+        let has_reached = |limit| self.weight_since_snapshot >= stagger_limit(limit);
+        let restart_weight = self.weight_since_snapshot - self.prepared_weight
+            + self.prepared_weight / PREPARED_DELIVERIES_PER_TRANSFER;
+        let burst_limit = stagger_limit(BURST_DELAY_FACTOR * (interval + account_count / 2));
         let was_burst = self.burst_age_us.is_some_and(|age_us| age_us <= rank.0 * BURST_STAGGER_US);
         let is_burst = is_draining || was_burst || self.window_weight >= BURST_WEIGHT;
         let needs_base = is_delta_too_large(delta_row_count, account_count, self.is_idle);
@@ -98,7 +111,7 @@ impl SnapshotSchedule {
             Urgency::Due
         } else if !has_reached(interval + delta_row_count / 2) {
             Urgency::NotDue
-        } else if is_burst && !has_reached(BURST_DELAY_FACTOR * (interval + account_count / 2)) {
+        } else if is_burst && restart_weight < burst_limit {
             Urgency::Postponed
         } else {
             Urgency::Due
@@ -146,6 +159,24 @@ mod tests {
         assert_eq!(run_blocks(ended_burst.clone(), CONDITIONS), Urgency::Due);
         let draining = Conditions { is_draining: true, ..CONDITIONS };
         assert_eq!(run_blocks(ended_burst, draining), Urgency::Postponed);
+    }
+
+    #[test]
+    fn prepared_deliveries_count_a_third_until_the_drain_ends() {
+        let draining = Conditions { is_draining: true, ..CONDITIONS };
+        let mut schedule = SnapshotSchedule::default();
+        for _ in 0..2 {
+            for (weight, expected) in [(65_999_997, Urgency::Postponed), (3, Urgency::Due)] {
+                schedule.record_block(weight, true);
+                schedule.record_prepared_deliveries(weight);
+                assert_eq!(schedule.get_urgency(draining), expected);
+            }
+            schedule.record_snapshot();
+        }
+        schedule.record_block(CONDITIONS.interval, true);
+        schedule.record_prepared_deliveries(CONDITIONS.interval);
+        (1..=2).for_each(|index| schedule.record_signing_point(index * BURST_WINDOW_US));
+        assert_eq!(schedule.get_urgency(CONDITIONS), Urgency::Due);
     }
 
     #[test]
