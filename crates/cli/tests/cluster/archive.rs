@@ -10,6 +10,7 @@ use zledger_client::{Error, ListQuery, StatementQuery};
 use zledger_config::{ArchiveConfig, DestinationConfig};
 use zledger_testbed::ReplicaName;
 
+use crate::backup::{recover_with_loss, restore_replicas, start_replicas};
 use crate::installation::flip_bits;
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
@@ -229,5 +230,52 @@ async fn kills_and_corruption_during_archiving_lose_nothing() {
     cluster.restart_replicas(&replicas).await;
 
     wait_until_removed(&cluster, height).await;
+    check_whole_ledger(cluster, &first).await;
+}
+
+#[tokio::test]
+async fn region_is_restored_from_one_disk_and_the_archive() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    let directories = ["archive", "mirror"].map(|name| cluster.get_directory().join(name));
+    let destinations = directories.clone().map(|directory| {
+        std::fs::create_dir(&directory).unwrap();
+        DestinationConfig { directory: Some(directory), s3: None, replicated: true }
+    });
+    cluster.open_account("sg:1:70", 1).await;
+    for name in ["old-backup", "stale-backup"] {
+        cluster.run_text(&format!("backup create {name} --region sg")).await;
+    }
+    let first = archive_history(&cluster, destinations.into()).await;
+    let objects = directories.map(|directory| find_first_object(&directory));
+    assert!(objects[1].exists());
+    let min_height = get_storage(&cluster, &replicas[0]).await.unwrap().state_root_height.unwrap();
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas[1..] {
+        std::fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
+    }
+    let from_disk = "--from-disk replicas/sg-0/server.toml";
+
+    // The first destination is truncated in the blocks that the replica has removed.
+    let original = std::fs::read(&objects[0]).unwrap();
+    std::fs::write(&objects[0], &original[..1 << 20]).unwrap();
+    std::fs::remove_file(&objects[1]).unwrap();
+    let refusal = cluster.run_failing(&format!("backup create old-backup {from_disk}")).await;
+    assert!(refusal.contains("was altered"), "{refusal}");
+    std::fs::write(&objects[1], &original).unwrap();
+    for name in ["old-backup", "backup"] {
+        let report = cluster.run_json(&format!("backup create {name} {from_disk}")).await;
+        assert!(report["height"].as_u64().unwrap() >= min_height, "{report}");
+        cluster.run_text(&format!("backup verify {name} --trust-root trust-root.json")).await;
+    }
+    std::fs::write(&objects[0], &original).unwrap();
+
+    // The other replicas get the blocks after their backup from the surviving one and its archive.
+    restore_replicas(&cluster, "stale-backup", &replicas[1..]).await;
+    start_replicas(&cluster, &replicas[..1]).await;
+    recover_with_loss(&cluster, "sg", "").await;
+    for replica in &replicas {
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
     check_whole_ledger(cluster, &first).await;
 }
