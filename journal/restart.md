@@ -59,3 +59,26 @@ Totals in ns varied by 40% between runs of one binary, so each figure is the pro
 Requests cannot use the returned rows, since one may open the account of the next, so confirming the ids only cost them time; they now skip it. The second cache line gained nothing measurable and was dropped. What remains is about 50 ns for each of the two cache misses, although they overlap. The guess is page walks under nested paging.
 
 The final combination was not profiled again. Validating a currency by a table instead of the library's search gained less than the noise here, with one currency. It was 2% of the executor in a drain with three.
+
+## 100 million accounts
+
+Release 0.3 took 6.2 GiB and an 18 s restart at 30,000 uniform transfers/s. The targets are 4 GiB and 5 s. **The memory is still missed, and the restart is not measured on a quiet machine.**
+
+| Cause | Change | Effect |
+|---|---|---|
+| A base of 1 GB was encoded at once | At most 192 MiB wait for their write. The rest follows at once when a thirty-second of the accounts have changed, before execution starts to copy pages | No peak above the level of 5,091 MiB while that base was written. Not measured by itself against the old code |
+| Each of eight threads hashed every id for the index, and one computed the digest | Rounds of 2 million rows, hashed once and then inserted by shard. The digest is computed on all threads | User time of a load: 18.1, 16.1 and 16.0 s before; 9.9, 10.2 and 9.5 s after, alternating at a load average of 370 |
+| Half of the delta's rows were added to the interval: up to 18 million transfers to repeat | They are added only while the delta would take over a third of the budget | Snapshots followed every 1.5 to 2.1 million transfers, with deltas of 3 to 14 million rows. By calculation that writes up to 150 B for each transfer, instead of 14 |
+| The index grew by half | By a fifth, from 33 million accounts on | At most 12 bytes for each account instead of 15 (calculated) |
+
+One run of `accounts.toml` with one replica, requests of 15 transfers and 240 s of load, in memory and at a load average of 130: a peak of 5.06 GiB, and a restart of 25 s, of which 11.5 s were the load and the rest
+2.1 million transfers. It passed the checker. Its wall times say little: the load's 12 s of CPU time are 1.5 s on eight free cores.
+
+The rows take 2.98 GiB and the index 1.1, so no change to snapshots reaches 4 GiB. Neither of these was built, because both change the two cache misses of each credit in a drain:
+
+| Option | Saves | Cost |
+|---|---|---|
+| Rows of 24 bytes, with `held` in a sparse table | 0.75 GiB | A release reads a second table, and a quarter of the rows span two cache lines |
+| Buckets of twelve 4-byte rows with 1-byte tags | 0.5 GiB | A rehash reads the rows, and about 2% of candidates are wrong |
+
+Mirrors of 100 million accounts were not measured.

@@ -20,6 +20,9 @@ const BURST_DELAY_FACTOR: u64 = 2;
 /// In that limit, this many packed holds or planned outcomes count as one transfer, which takes as
 /// long to execute again. A snapshot in a drain forces all the work that the drain defers.
 const PREPARED_DELIVERIES_PER_TRANSFER: u64 = 3;
+/// A large delta does not lengthen the interval while it takes at most this fraction of the budget.
+const BUDGET_DIVISOR: u64 = 3;
+const DELTA_ROW_BYTES: u64 = 12;
 
 /// Returns whether to write a new base instead of a delta of `row_count` accounts. An idle replica
 /// does so sooner, so that its deltas under load are small.
@@ -35,6 +38,8 @@ pub(crate) struct Conditions {
     pub account_count: u64,
     /// The number of rows in the stored delta, which the next one repeats.
     pub delta_row_count: u64,
+    /// The background budget under load.
+    pub bytes_per_second: u64,
     /// The replica's position among the members, and their number.
     pub rank: (u64, u64),
     pub is_draining: bool,
@@ -54,6 +59,9 @@ pub(crate) struct SnapshotSchedule {
     weight_since_snapshot: u64,
     /// The part of that which is packed holds and planned outcomes.
     prepared_weight: u64,
+    /// The times of the signing point of the last snapshot, and of the last one.
+    snapshot_at_us: u64,
+    signing_point_at_us: u64,
     window_weight: u64,
     window_start_us: u64,
     /// The time since the last window with a burst, if there was one.
@@ -84,6 +92,7 @@ impl SnapshotSchedule {
     }
 
     pub fn record_signing_point(&mut self, now_us: u64) {
+        self.signing_point_at_us = now_us;
         self.is_idle = now_us - *self.quiet_since_us.get_or_insert(now_us) >= IDLE_DELAY_US;
         if now_us - self.window_start_us >= BURST_WINDOW_US {
             let age_us = self.burst_age_us.map(|age_us| age_us + now_us - self.window_start_us);
@@ -94,10 +103,12 @@ impl SnapshotSchedule {
 
     pub fn record_snapshot(&mut self) {
         (self.weight_since_snapshot, self.prepared_weight) = (0, 0);
+        self.snapshot_at_us = self.signing_point_at_us;
     }
 
     pub fn get_urgency(&self, conditions: Conditions) -> Urgency {
-        let Conditions { interval, account_count, delta_row_count, rank, is_draining } = conditions;
+        let Conditions { interval, account_count, delta_row_count, rank, is_draining, .. } =
+            conditions;
         // Each replica's limit is up to a quarter lower, so that they do not all write at once.
         let stagger_limit = |limit: u64| limit - limit / 4 * rank.0 / rank.1;
         let has_reached = |limit| self.weight_since_snapshot >= stagger_limit(limit);
@@ -107,9 +118,14 @@ impl SnapshotSchedule {
         let was_burst = self.burst_age_us.is_some_and(|age_us| age_us <= rank.0 * BURST_STAGGER_US);
         let is_burst = is_draining || was_burst || self.window_weight >= BURST_WEIGHT;
         let needs_base = is_delta_too_large(delta_row_count, account_count, self.is_idle);
+        let budget_bytes = (self.signing_point_at_us - self.snapshot_at_us) / 1000
+            * (conditions.bytes_per_second / 1000);
+        let is_delta_affordable =
+            delta_row_count * DELTA_ROW_BYTES <= budget_bytes / BUDGET_DIVISOR;
         if self.is_idle && (needs_base || has_reached(interval / IDLE_INTERVAL_DIVISOR)) {
             Urgency::Due
-        } else if !has_reached(interval + delta_row_count / 2) {
+        } else if !has_reached(interval + if is_delta_affordable { 0 } else { delta_row_count / 2 })
+        {
             Urgency::NotDue
         } else if is_burst && restart_weight < burst_limit {
             Urgency::Postponed
@@ -127,6 +143,7 @@ mod tests {
         interval: 2_000_000,
         account_count: 18_000_000,
         delta_row_count: 0,
+        bytes_per_second: 0,
         rank: (0, 7),
         is_draining: false,
     };
@@ -149,6 +166,20 @@ mod tests {
         assert_eq!(run_blocks([10_000; 200], with_delta), Urgency::NotDue);
         let last_rank = Conditions { rank: (6, 7), ..CONDITIONS };
         assert_eq!(run_blocks([10_000; 160], last_rank), Urgency::Due);
+    }
+
+    #[test]
+    fn large_delta_is_due_once_it_takes_a_third_of_the_budget() {
+        // 240 MB are a third of 60 s at this rate, and the interval ends after 50 s.
+        let conditions = Conditions {
+            delta_row_count: 20_000_000,
+            bytes_per_second: 12_000_000,
+            account_count: 100_000_000,
+            ..CONDITIONS
+        };
+        assert_eq!(run_blocks([10_000; 240], conditions), Urgency::NotDue);
+        assert_eq!(run_blocks([10_000; 241], conditions), Urgency::Due);
+        assert_eq!(run_blocks([5000; 399], conditions), Urgency::NotDue);
     }
 
     #[test]
