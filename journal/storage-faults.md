@@ -164,6 +164,10 @@ other, so the first block with a time supersedes it. A restore took that 0 for a
 Copying the time from the previous record was rejected: before a foreign log is identified, its index would be recorded as this
 cluster's. Directories of an earlier cluster are therefore not detected before a block has a time.
 
+Seed 13801138 at 62db67a1 lost committed entries of a single voter. A start had found the rollback by the record, but kept that only in memory, and
+the next start could not read the key's directory. The finding is now copied to `missing-commit` in the data directory. Marking the directory as rolled back
+instead would cost the availability that the record's limit on votes was built to keep.
+
 A record with a time then still blocked the records without one, if release 0.3 had created the cluster again or an attestation had discarded
 every block with a time. A script with such a record lost a committed entry in a rollback. An entry without a time now replaces a record of a lower
 term and index, which is how a start already compared them. It names only blocks that were searched for a time, so a restart cannot erase the time.

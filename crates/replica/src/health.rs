@@ -123,7 +123,11 @@ impl Health {
         let health = Self {
             disk: config.disk.clone(),
             identity: Mutex::new(stored.map_or_else(|| create_lost_identity(config), Ok)?),
-            host_record: HostRecord::load(config.key_directory.clone(), &config.signer),
+            host_record: HostRecord::load(
+                config.key_directory.clone(),
+                &*config.disk,
+                &config.signer,
+            ),
             is_identity_unreadable: read_error.is_some().into(),
             epoch_record: Mutex::new(EpochRecord::load(disk).map(Arc::new)),
             store_lock: Mutex::default(),

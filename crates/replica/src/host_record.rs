@@ -2,7 +2,8 @@
 //!
 //! `commit-index` is rolled back together with the data directory, and a reboot erases the rejoin
 //! marker. This record survives both, unless it is rolled back too. It is written in the background,
-//! so a missing or outdated one only detects less.
+//! so a missing or outdated one only detects less. Once it has shown a rollback, the data directory
+//! keeps a copy until the replica has rejoined, because the next start may be unable to read it.
 
 use std::io;
 use std::sync::Arc;
@@ -13,8 +14,10 @@ use zledger_consensus::LogSource;
 use zledger_storage::Disk;
 use zledger_types::Signer;
 
-use crate::hint_file::{load_hint, store_hint};
+use crate::hint_file::{load_hint, replace_hint, store_hint};
 
+/// The copy in the data directory.
+const MISSING_COMMIT_NAME: &str = "missing-commit";
 /// A write that lasts this long is reported like a failed one.
 const STALL_TIMEOUT_US: u64 = 10_000_000;
 
@@ -65,6 +68,22 @@ pub(crate) fn reset_host_record(key_directory: &KeyDirectory, signer: &Signer) -
         }),
         _ => Ok(()),
     }
+}
+
+/// Durably records on the data `disk` that its log lacks `entry`.
+pub(crate) fn store_missing_commit(disk: &dyn Disk, entry: CommittedEntry) -> io::Result<()> {
+    if load_missing_commit(disk) == Some(entry) {
+        return Ok(());
+    }
+    replace_hint(disk, MISSING_COMMIT_NAME, &entry.encode())
+}
+
+pub(crate) fn remove_missing_commit(disk: &dyn Disk) -> io::Result<()> {
+    remove_file(disk, MISSING_COMMIT_NAME)
+}
+
+fn load_missing_commit(disk: &dyn Disk) -> Option<CommittedEntry> {
+    CommittedEntry::decode(&load_hint(disk, MISSING_COMMIT_NAME)?)
 }
 
 fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -138,9 +157,10 @@ pub(crate) struct HostRecord {
 }
 
 impl HostRecord {
-    pub fn load(directory: KeyDirectory, signer: &Signer) -> Self {
+    pub fn load(directory: KeyDirectory, data_disk: &dyn Disk, signer: &Signer) -> Self {
         let name = get_host_record_name(signer);
         let entry = directory.get_disk().ok().and_then(|disk| load_host_record(disk, signer));
+        let entry = entry.max(load_missing_commit(data_disk));
         Self { directory, name, state: RecordState { entry, ..RecordState::default() }.into() }
     }
 

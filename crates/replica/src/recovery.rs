@@ -29,7 +29,7 @@ use crate::consensus_actor::StoredWatermark;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
-use crate::host_record::CommittedEntry;
+use crate::host_record::{CommittedEntry, store_missing_commit};
 use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
 use crate::log_loader::LogLoader;
 use crate::rejoin_record::keep_earlier_retained_log;
@@ -222,6 +222,9 @@ fn detect_lost_tail(
                  record beside the signing key has the committed index {index} of term {term}"
             );
             let is_same_cluster = creation_time_ms.is_none_or(|it| it == entry.creation_time_ms);
+            if is_same_cluster {
+                store_missing_commit(&*health.disk, entry)?;
+            }
             (cause, is_same_cluster.then_some(LogPosition { term, index }))
         }
         _ => return Ok(None),

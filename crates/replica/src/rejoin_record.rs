@@ -8,6 +8,7 @@ use zledger_storage::LogRepair;
 use crate::Health;
 use crate::commit_record::load_commit_index;
 use crate::context::Context;
+use crate::host_record::remove_missing_commit;
 use crate::restore::find_loss_height;
 
 /// Stores that a directory which was formatted as new belongs to a new cluster.
@@ -28,6 +29,7 @@ pub(crate) fn record_rejoin(context: &Context, durable_index: u64) -> io::Result
             false => keep_retained_log(health)?,
         }
     }
+    remove_missing_commit(&*health.disk)?;
     // After a recovery, the region may continue from a log that lacks the recorded entry.
     if let Some(entry) = health.host_record.get_entry()
         && entry.is_after_log(&history.log, durable_index, cluster_id.get_creation_time_ms())?

@@ -1,0 +1,34 @@
+//! A failure of the signing key's directory, after its record has shown a rollback.
+
+use zledger_storage::Fault;
+use zledger_types::RegionId;
+
+use super::run_script;
+use crate::Options;
+use crate::coverage::Counter;
+use crate::scenario::SECOND_US;
+
+#[test]
+fn detected_rollback_outlasts_a_restart_with_an_unreadable_key_directory() {
+    for replica_count in [1, 3] {
+        let size = Some((1, replica_count));
+        run_script(0, Options { size, outage_hours: Some(0), ..Options::default() }, |world| {
+            let region = RegionId(0);
+            let replicas = Vec::from_iter(world.list_replicas(region));
+            world.scenario.safety_end_us = 20 * SECOND_US;
+            world.run_until(3 * SECOND_US)?;
+            world.prepare_region_rollback(region, 6 * SECOND_US);
+            world.run_until(6 * SECOND_US + SECOND_US / 10)?;
+            assert!(world.coverage.has_reached(Counter::RegionRollback));
+            for &address in &replicas {
+                world.kill_process(address);
+                world.machines[address].key_disk.set_fault(Some(Fault::FailReads));
+                world.start_process(address)?;
+            }
+            world.run_until(8 * SECOND_US - 1)?;
+            assert!(world.is_true_on(&replicas, |status| status.leader.is_none()));
+            world.run_until(world.scenario.safety_end_us)?;
+            world.run_recovery()
+        });
+    }
+}
