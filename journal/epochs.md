@@ -56,7 +56,7 @@ From version 4 the wait needs the peer's committed record too. Release 0.3 repor
 | Two recoveries, either interrupted at any step | 604,530 | Safe |
 | Without the minimum log, the separation, the join as behind, or either inheritance | | Counterexamples |
 
-A local 3 x 7 cluster under 7,600 transfers/s lost the power of one region four times, with the leader and one or two other hosts dead. Twice,
+Seeds 0..300 and 13300000..13301000 passed. A local 3 x 7 cluster under 7,600 transfers/s lost the power of one region four times, with the leader and one or two other hosts dead. Twice,
 two commands ran concurrently. Each command that succeeded ended 3 to 9 s after the restart, and each of 1,152,907 transfers settled once.
 
 ## Limits

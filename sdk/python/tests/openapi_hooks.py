@@ -40,6 +40,7 @@ LEDGER_RULES = re.compile(
             "^bank: the account belongs to bank",
             "^bank: a search of transfers by reference needs",
             "^body: FF01",
+            "the body is no recovery step",
             r"floating point `\d+\.0`",
         )
     )

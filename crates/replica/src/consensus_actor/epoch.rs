@@ -183,7 +183,9 @@ impl ConsensusActor {
         {
             return Ok(());
         }
-        if start.may_lack_commits && log.last > start.base && log.last.term < start.id {
+        // An unknown epoch with the same number can have higher terms.
+        let is_earlier_log = log.last.term < start.id || log.epoch.start.id > start.id;
+        if start.may_lack_commits && log.last > start.base && is_earlier_log {
             let cause = format!(
                 "epoch {number} has accepted the loss of the blocks above height {}, and this log, \
                  which ends at height {}, may be their only copy",

@@ -43,7 +43,8 @@ fn run_recovery(
         statement: "case 4711".to_owned(),
         accepted_loss_height,
         time_ms: region.get_true_time_ms(),
-        random: region.get_true_time_ms() << 20,
+        // Of two epochs with one number, the later gets the lower id.
+        random: !(region.get_true_time_ms() << 20),
         ..RecoveryOptions::default()
     };
     region.run_to_completion(recover_region(&services, &options))
@@ -264,4 +265,25 @@ fn host_of_a_forgotten_epoch_does_not_take_over_the_region() {
     region.send_transfers(4);
     assert_eq!([0, 1, 2].map(|index| region.get_status(index).epoch), [1, 1, 2]);
     assert_waiting(&mut region, 2, "these are in others");
+}
+
+#[test]
+fn host_of_a_forgotten_epoch_with_the_same_number_is_quarantined() {
+    let mut region = Region::create(3, 20);
+    let old_disk = region.machines[1].disk.deep_copy();
+    cut_power_and_start(&mut region, &[0, 1]);
+    recover_without_loss(&mut region);
+    region.send_transfers(8);
+    let forgotten_term = region.get_status(0).term;
+    region.kill_all();
+    region.restore_machine(1, old_disk);
+    region.format(1, DiskOrigin::Replaced);
+    cut_power_and_start(&mut region, &[1, 2]);
+    recover_with_loss(&mut region);
+    region.wait_for_leader();
+    region.start(0);
+    region.run_for(3000);
+    let quarantine = region.get_status(0).storage.quarantine.unwrap();
+    assert!(quarantine.cause.contains("may be their only copy"), "{}", quarantine.cause);
+    assert!(region.get_status(2).term < forgotten_term);
 }
