@@ -294,8 +294,8 @@ every 2 s. There was one run each. The later build also has release plans and th
 - **The 37 MB read in the drain** came in its first seconds, before the link was `Reconciling`: a large backlog flows during the hold-down. Maintenance now yields to that as well.
   In later runs it read 0 to 2 MB until a snapshot was overdue.
 - **A wrong guess:** the log's reserve is not filled again after a drain.
-- **Open: remote reads were current only after 16 to 27 s** (18 s before, when pulls advanced during the slow drain). These changes fit in the origin's buffer, and a pull takes one delta
-  per round trip. The reference's changes exceed the buffer, and are scanned. Not built: a scan instead of a long chain of pulls, which a flapping link might never complete.
+- **Remote reads were current only after 16 to 27 s** (18 s before, when pulls advanced during the slow drain). These changes fit in the origin's buffer, and a pull takes one delta
+  per round trip. The reference's changes exceed the buffer, and are scanned. Not built: a scan instead of a long chain of pulls, which a flapping link might never complete. [The replies now grow](mirrors.md#a-long-chain-of-pulls).
 
 ### The first feed read
 
@@ -365,13 +365,7 @@ The three middle rows are single runs, and their differences are near the noise.
 in two runs. The third, at a load average of over 200, had 1,400 to 1,900 refusals that a retry overcame. **One replica of this build still fails at 4,000 mixed requests a second** on that machine: 21% failed, and 65% at 10,000. At 6,000 status
 reads it refused none, but took seconds, and 0.5% failed. No run had reads during a drain, seven replicas or a release build.
 
-Left:
-
-1. A block's first read still reads and parses all of it on one thread, as does every read of a history far above 16 million events. The reference's outage has about 1,600 such blocks for each replica. The executor
-   could build the outlines, if the decoder returned the offsets.
-2. Proofs still run on that one thread, and each takes 64 KiB of a pool of 8 MiB, so at most 128 are in flight. The only 429 that the report of the last run named was a proof's, for too many requests in flight.
-3. An excerpt reads its block's whole record, about 20 kB for 4,096 holds. A resend decodes its excerpt twice, for the lookup and for the receipt.
-4. Requests are decoded by serde, and not by the fast path for delivered holds.
+[old-reads.md](old-reads.md) has the next steps.
 
 ## Options
 

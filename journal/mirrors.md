@@ -135,6 +135,19 @@ follower whose execution lags its leader's messages across the whole readmission
 that only lost blocks changed. The mirror's own simulation had no readmission, and gave all replicas each
 view at once. It now has both cases (`tests/simulation/readmission.rs`).
 
+## A long chain of pulls
+
+After a drain of 2 million holds over 500,000 accounts, remote reads were current only after 21.7 s. Its changes still fitted in the origin's buffer, and a pull took at most 32,768 accounts per round trip.
+
+| Option | Verdict |
+|---|---|
+| A scan instead of a long chain | Not built. It sends each account once, but a flapping link might never complete it, and a requester that has started one never returns to pulls |
+| Several pulls in flight | Not built. The requester does not know the heights at which deltas end |
+| Always replies of 3 MiB | Not built. One takes 25 s at 1 Mbit/s, and is lost whole |
+| **The origin doubles a reply while the next pull comes within 750 ms** | Chosen. It needs no new message, so a requester of 0.3 gains too |
+
+That drain then took 5.2 and 4.2 s in two runs on a busy machine. In the mirror's simulation, 30 signing points of 20,000 changes take 2.2 s instead of 8.2.
+
 ## Limits
 
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
