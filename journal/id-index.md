@@ -143,3 +143,6 @@ No reader of the old layout remains, because release 0.4 builds every earlier in
 Calculated, not run. At 300 billion the default cache needs two layers, and a 42-bit prefix matches 7% of new keys, each of which reads a run's filter page. That is
 2.1 reads on average, above the limit of 2. With `index_cache_bytes` of 1 GiB, that age is in the same proportion as the 34.5 billion above: one layer, 1.1 reads, and 1.2 KB written for each id.
 At 4,700 billion, which is five years at a constant 30,000/s, the prefix matches once for each key, and needs about 4 more bits.
+
+A replica reported no background work until its first step of maintenance had ended. With syncs of 100 ms, `bench` took that for a complete summary, and measured 0.09 reads for each transfer
+instead of 1. The cause is inferred from that run's figures. A replica now starts by reporting work.

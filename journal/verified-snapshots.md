@@ -80,6 +80,7 @@ The simulator's first 300 seeds with installation started 121 and completed 91, 
 - The repair of an outbox range looped in 2 of 300 seeds, because the peers had discarded those parcels. Damage that is found again now rebuilds the derived data.
 - A wiped replica could wait 60 s for an offer, for two reasons that the simulator found. Periodic captures took every turn of the proposal timer, and a follower that restarted from a later snapshot never signed the capture. Retained captures now have their own timer, and an unsigned one is replaced after 3 s, or twice the leader's hashing time.
 - A leader with a stalled executor counted a majority in an outdated member set. Execution ignored that record, as it should, and the simulator's model, which expects valid proposals, reported a wrong header. The leader now waits until it has executed the root's block.
+- A wiped replica waited 500 ms for an answer, and then rejoined and executed the log. In CI the leader's maintenance thread was in a slow sync for longer. That timeout now only concerns a region without a leader, and a leader gets 10 s.
 - The compact block records first differed between replicas, which prevented their repair.
 - `dev tamper --rehash` no longer produced a consistent forgery, because the old roots in the log quarantined the replicas. It now removes them.
 - The Go verifier lacked `SetGlobalBase`, which showed when the next variants were added.

@@ -152,6 +152,11 @@ impl Message {
         Self { term: 1, incarnation: 0, recovery_state: RecoveryState::Recovered, body }
     }
 
+    /// Returns whether the sender considers itself the leader.
+    pub fn is_from_leader(&self) -> bool {
+        matches!(self.body, Body::Append { .. } | Body::Commit { .. } | Body::Heartbeat { .. })
+    }
+
     /// Tells a caller that batches messages which ones it can delay.
     pub fn get_urgency(&self) -> Urgency {
         match self.body {

@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own
     /// state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
+    /// The last of those that sent a leader's message.
+    pub heard_leader: Mutex<Option<u8>>,
     /// Whether another replica has shown a member set that removes this one.
     pub is_removed: AtomicBool,
     pub peer_versions: PeerVersions,
@@ -76,6 +78,7 @@ pub(crate) struct Context {
     /// The sum, over the signing points of this process, of the accounts that changed.
     pub account_change_count: AtomicU64,
     pub is_writing_snapshot: AtomicBool,
+    /// It holds until a step of maintenance has found no work.
     pub is_maintaining_index: AtomicBool,
     /// The share of its budget that the mirror may use for large merges. It is low after a drain.
     pub mirror_merge_percent: AtomicU64,

@@ -152,6 +152,7 @@ impl<P: Ports> Replica<P> {
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
+            heard_leader: Mutex::default(),
             cluster_id,
             is_removed: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
@@ -162,7 +163,7 @@ impl<P: Ports> Replica<P> {
             delta_row_count: 0.into(),
             account_change_count: 0.into(),
             is_writing_snapshot: false.into(),
-            is_maintaining_index: false.into(),
+            is_maintaining_index: true.into(),
             mirror_merge_percent: 100.into(),
         });
         state_root.inspect(|root| context.history.raise_state_root(root));

@@ -340,6 +340,12 @@ impl Actor for ConsensusActor {
             }
             ConsensusInput::Message(from, message) if self.context.is_ignoring_peers() => {
                 self.context.heard_replicas.lock().insert(from);
+                if let ConsensusActorMessage::Consensus(message)
+                | ConsensusActorMessage::ClusterConsensus(_, message) = &message
+                    && message.is_from_leader()
+                {
+                    *self.context.heard_leader.lock() = Some(from);
+                }
                 // A gap that the candidate cannot fill needs a leader, whose election would
                 // otherwise wait for this voter.
                 if let ConsensusActorMessage::Consensus(message)

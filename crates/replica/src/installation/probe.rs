@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use zledger_consensus::RecoveryState;
 use zledger_storage::Disk;
+use zledger_types::ProtocolVersion;
 
 use super::Progress;
 use super::offer_search::{OfferSearch, verify_offer};
@@ -16,9 +17,12 @@ use crate::Ports;
 use crate::context::Context;
 use crate::state_root::SnapshotMessage;
 
-/// The consensus actor waits this long for an answer, and as long again after each that announces
-/// an offer.
-const RESPONSE_TIMEOUT_US: u64 = 500_000;
+/// The consensus actor waits this long for a leader that can answer. The region may need this replica
+/// to elect one.
+const LEADER_TIMEOUT_US: u64 = 500_000;
+/// It waits this long for that leader's answer, and as long again after each that announces an offer.
+/// The leader's maintenance thread answers, and may be waiting for its disk or the archive.
+const RESPONSE_TIMEOUT_US: u64 = 10_000_000;
 const MAX_WAIT_US: u64 = 60_000_000;
 
 pub(crate) struct Probe {
@@ -83,8 +87,16 @@ impl Probe {
         if !self.is_finished && self.search.send_requests(context, ports) {
             self.started_at_us.get_or_insert(now_us);
         }
+        // Release 0.3 never answers.
+        let can_answer = |leader| {
+            context.peer_versions.get_version(leader).is_none_or(|it| it >= ProtocolVersion::V4)
+        };
+        let wait_us = match context.heard_leader.lock().is_some_and(can_answer) {
+            true => RESPONSE_TIMEOUT_US,
+            false => LEADER_TIMEOUT_US,
+        };
         let has_timed_out = self.started_at_us.is_some_and(|started_at_us| {
-            let timeout_us = started_at_us.max(self.responded_at_us) + RESPONSE_TIMEOUT_US;
+            let timeout_us = started_at_us.max(self.responded_at_us) + wait_us;
             now_us >= timeout_us.min(started_at_us + MAX_WAIT_US)
         });
         if self.is_finished || has_timed_out {

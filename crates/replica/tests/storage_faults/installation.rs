@@ -279,3 +279,28 @@ fn capture_that_a_restarted_follower_cannot_sign_is_replaced() {
     assert!(region.get_status(index).height > 0, "{:?}", region.get_status(index).waiting_for);
     region.check_history();
 }
+
+#[test]
+fn replica_waits_for_the_offer_of_a_leader_whose_maintenance_is_slow() {
+    let (mut region, index) = create_region(3);
+    let leader = region.wait_for_leader();
+    region.machines[leader].are_maintenance_inputs_stalled = true;
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    region.run_for(3000);
+    assert_eq!(region.get_status(index).height, 0, "the replica executes the log");
+    region.machines[leader].are_maintenance_inputs_stalled = false;
+    wait_until_installed(&mut region, index);
+    region.check_history();
+}
+
+#[test]
+fn replica_executes_the_log_if_the_leader_never_answers() {
+    let (mut region, index) = create_region(3);
+    let leader = region.wait_for_leader();
+    region.machines[leader].are_maintenance_inputs_stalled = true;
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    region.wait_until("it is ready", |region| region.is_ready(index));
+    region.check_responses(index);
+}

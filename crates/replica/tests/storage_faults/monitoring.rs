@@ -130,3 +130,14 @@ fn resend_without_a_leader_is_unknown_if_the_log_has_it_unexecuted_or_unconfirme
         assert!(matches!(result, Err(ServiceError::Unavailable(_))), "{result:?}");
     }
 }
+
+#[test]
+fn replica_reports_background_work_until_its_first_step_of_maintenance_has_found_none() {
+    let mut region = Region::create(3, 4);
+    region.machines[0].is_maintenance_stalled = true;
+    region.start(0);
+    region.wait_until("it is ready", |region| region.is_ready(0));
+    assert!(region.get_status(0).has_background_work);
+    region.machines[0].is_maintenance_stalled = false;
+    region.wait_until("it has no work", |region| !region.get_status(0).has_background_work);
+}

@@ -94,6 +94,8 @@ pub struct Machine {
     pub is_executor_stalled: bool,
     /// Stops the scrub, snapshots and the background work of the indexes.
     pub is_maintenance_stalled: bool,
+    /// Delays the maintenance actor's inputs, such as requests for an offer.
+    pub are_maintenance_inputs_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
     /// The replicas to which its messages are dropped.
@@ -179,6 +181,7 @@ impl Region {
             sync_interval_ms: 1,
             is_executor_stalled: false,
             is_maintenance_stalled: false,
+            are_maintenance_inputs_stalled: false,
             is_isolated: false,
             unreachable_peers: Vec::new(),
             are_calls_stalled: false,
@@ -485,6 +488,7 @@ impl Region {
             sync_interval_ms,
             is_executor_stalled,
             is_maintenance_stalled,
+            are_maintenance_inputs_stalled,
             are_calls_stalled,
             disk,
             node_read_count,
@@ -500,6 +504,7 @@ impl Region {
             *read_job_count += u64::from(matches!(effect, Effect::Call(CallInput::Run(_))));
             match effect {
                 Effect::Executor(input) if *is_executor_stalled => ports.send(input),
+                Effect::Snapshot(input) if *are_maintenance_inputs_stalled => ports.send(input),
                 Effect::Call(input) if *are_calls_stalled => ports.send(input),
                 Effect::Peer((to, message)) => {
                     if let Some(peer) = &reachable[usize::from(to)] {
