@@ -75,7 +75,7 @@ impl CheckpointChain {
         let epochs =
             checkpoint.cut.iter().flat_map(|certified| list_epoch_records(&certified.head));
         if let Some(start) = list_unapproved_epochs(genesis, &Vec::from_iter(epochs))
-            .find(|start| !is_approved_by_survivors(genesis, &checkpoint.cut, start))
+            .find(|start| !is_approved_by_survivors(&checkpoint.cut, start))
         {
             let cause = format!("has its epoch {}, which no majority has approved", start.epoch);
             return Err(reject(start.region, cause));

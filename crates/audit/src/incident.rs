@@ -93,11 +93,11 @@ pub(crate) fn list_unapproved_epochs(
 
 /// Returns whether `cut` has approvals of `start`, and their heads have stopped each other region
 /// or await its next epoch. Such a region completes the majority in its own rebuild.
-pub(crate) fn is_approved_by_survivors(genesis: &Genesis, cut: &Cut, start: &EpochStart) -> bool {
+pub(crate) fn is_approved_by_survivors(cut: &Cut, start: &EpochStart) -> bool {
     let approval = EpochStart { start_height: 0, ..*start };
     let has_approved = |head: &&Head| list_epoch_records(head).any(|record| record.1 == approval);
     let (mut approvals, mut others) = (Vec::new(), Vec::new());
-    for region in genesis.region_ids().filter(|&region| region != start.region) {
+    for region in (0..cut.0.len() as u8).map(RegionId).filter(|&region| region != start.region) {
         match cut.get_head(region).filter(has_approved) {
             Some(head) => approvals.push(head),
             None => others.push(region),
@@ -107,4 +107,58 @@ pub(crate) fn is_approved_by_survivors(genesis: &Genesis, cut: &Cut, start: &Epo
         && others
             .iter()
             .all(|&region| approvals.iter().all(|head| cut.is_excluded_by(head, region)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use zledger_types::{CertifiedHead, ChannelSummary, ReadmissionSummary, TreeHead};
+
+    use super::*;
+
+    const FIRST_LOST: RegionId = RegionId(0);
+    const SECOND_LOST: RegionId = RegionId(1);
+
+    fn create_start(region: RegionId, base_height: u64) -> EpochStart {
+        let base = TreeHead { size: base_height, ..TreeHead::default() };
+        EpochStart { region, epoch: 1, base, start_height: 0 }
+    }
+
+    /// Returns a cut of three regions that has only the survivor's head.
+    fn create_cut(epochs: &[EpochStart], has_stopped_second: bool) -> Cut {
+        let mut channels = vec![ChannelSummary::default(); 3];
+        channels[SECOND_LOST.index()].is_stopped = has_stopped_second;
+        let (shortfalls, abandoned_counts) = Default::default();
+        let summary = ReadmissionSummary { epochs: epochs.to_vec(), shortfalls, abandoned_counts };
+        let head = Head {
+            region: RegionId(2),
+            blocks: TreeHead::default(),
+            time_ms: 0,
+            accounts_height: 0,
+            totals: Default::default(),
+            channels,
+            checkpoints: TreeHead::default(),
+            readmissions: Some(summary.into()),
+            concealment: None,
+        };
+        Cut(vec![None, None, Some(Arc::new(CertifiedHead { head, signatures: Vec::new() }))])
+    }
+
+    #[test]
+    fn minority_approves_an_epoch_only_while_it_excludes_every_other_region() {
+        let (first, second) = (create_start(FIRST_LOST, 5), create_start(SECOND_LOST, 7));
+        let started = EpochStart { start_height: 2000, ..first };
+        for (epochs, has_stopped_second, expected) in [
+            (&[first][..], true, true),
+            (&[first, second], false, true),
+            (&[first], false, false),
+            (&[], true, false),
+            (&[create_start(FIRST_LOST, 4)], true, false),
+        ] {
+            let actual =
+                is_approved_by_survivors(&create_cut(epochs, has_stopped_second), &started);
+            assert_eq!(actual, expected, "{epochs:?}, stopped: {has_stopped_second}");
+        }
+    }
 }
