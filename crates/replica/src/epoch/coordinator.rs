@@ -298,7 +298,10 @@ fn check_majority(
         ));
     }
     let has_listed_key = |voter: &u8| {
-        let keys = kept_sets.iter().filter_map(|set| Some(set.members.get(voter)?.key));
+        let get_key = |set: &MemberSet| Some(set.members.get(voter)?.key);
+        // A voter whose removal is pending is only in an earlier set, and must still endorse it.
+        let earlier_key = source.member_sets.iter().rev().find_map(get_key);
+        let keys = kept_sets.iter().filter_map(|set| get_key(set)).chain(earlier_key);
         reports.get(voter).is_some_and(|it| keys.into_iter().any(|key| it.keys.contains(&key)))
     };
     let voters = source.log.voter_groups.first()?;

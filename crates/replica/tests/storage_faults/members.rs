@@ -11,6 +11,7 @@ use zledger_types::{
     RegionId, Request, SigningKey, TransferId, TreeHead,
 };
 
+use crate::epochs::recover_regardless;
 use crate::region::Region;
 
 pub fn build_command(id_byte: u8, action: AdminAction) -> Vec<Request> {
@@ -174,6 +175,19 @@ fn endorsed_sets_are_readable_while_a_removal_stays_pending() {
     let (mut region, leader) = create_pending_removal();
     let service = region.get_service(leader);
     assert!(region.run_to_completion(service.read_membership()).unwrap().pending.is_some());
+}
+
+#[test]
+fn recovery_counts_the_voter_whose_removal_is_pending() {
+    let (mut region, leader) = create_pending_removal();
+    let survivors = [0, 1, 4].map(|offset| (leader + offset) % 5);
+    survivors.into_iter().for_each(|index| region.cut_power(index, 0));
+    survivors.into_iter().for_each(|index| region.start(index));
+    region.run_for(3000);
+    recover_regardless(&mut region);
+    region.start((leader + 2) % 5);
+    region.wait_until("the removal takes effect", |region| count_voters(region, leader) == 4);
+    region.send_transfers(4);
 }
 
 /// A known issue: the pending set is signed, so that any other successor would be a fork.
