@@ -41,6 +41,8 @@ would find a majority of intact disks. The model refutes the protocol without ei
 - The first selection took the newest log of any member. The randomized test with changes of voters then stalled, because only a member
   that is no voter had the base.
 - A replica that starts an epoch in place had its execution confirmed long before, and reported itself ready before the first block.
+- The check for a majority of keys read only the newest member set, and so missed a voter whose removal was pending. A backup of two voters that ended there
+  could not be recovered (seed 13202084 with `--size 3x1 --lose-regions true`).
 
 ## The wait for the other regions
 

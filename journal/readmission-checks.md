@@ -93,6 +93,25 @@ The repository's drill has 3,000 transfers/s per region, and ran at a load avera
 cargo test -p zledger --test cluster backup::drill::reference -- --ignored --nocapture
 ```
 
+## A loss in the reference's drain
+
+`checks/drain-profile/measure_region_loss.py` loses `sg` when 40% of its backlog has drained, with `backup follow` running and the other regions under load.
+One run had 3 x 1 replicas, 6 million accounts and the reference's backlog of 6.5 million transfers per region. It used a release build without LTO from before
+`region recover`, with its data in memory, at a load average of 130 to 180 on 32 cores.
+
+| Step | Ends after, s | Memory, GiB |
+|---|---|---|
+| Request and approval | 72 | 0.7 |
+| `readmit`, with 1.7 million indeterminate holds | 275 | 1.5 |
+| Restore | 322 | 0.9 |
+| The region settles locally | 403 | |
+| Every direction has settled, behind the rest of the backlog | 496 | |
+| `reconcile --require-final` passes | 513 | |
+
+It lost the last 0.23 s of local transfers, had no shortfall, and `watch` had the incident and no finding. The request, `readmit`, the restore and the start each execute
+the whole history, so the time grows with the ledger's age, and years of records cannot meet 15 minutes. That needs a backup that starts from a certified state root.
+`readmit` mostly waits for its evidence, which one replica of each peer reads from the outage's blocks, serially and idle half of the time. The outbox has the same holds.
+
 ## The time of a rebuilt credit
 
 The rebuild repeated all lost decisions first, at the backup's time. A credit then appeared in a statement that had closed

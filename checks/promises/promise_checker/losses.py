@@ -84,7 +84,9 @@ class LossFaults(Injector):
         loss = Loss(self.client.get_time(), region, base_height, verdict, indeterminate_ids)
         self.client.record.losses.append(loss)
         await faults.apply_fault("restart", replicas)
-        recovery = "region", "recover", region, "--statement=drill"
+        # The recovery would wait for the stopped spare until its timeout.
+        spare = f"--without={self.client.replica_count}"
+        recovery = "region", "recover", region, "--statement=drill", spare
         await self._run_client(*recovery, f"--accept-loss-above={last_heights[0]}")
         await self.run_command("heal")
         await faults.wait_until_ready()
