@@ -312,6 +312,8 @@ The second row's 5 s did not happen. With a third of the device cost, [the ledge
 On an idle machine, the quota alone took [the reference](drain-time.md#the-new-pacer-alone) from the budget's 84 and 97 s at a ratio of 1.2 to 34.7 s at 1.6, in one run. That build still
 wrote the log twice and read every outbox, and lacked the rule for a host that has become noisy. Looser limits gave 27.6 s, and a fixed rate 11.3 s at a p99 of over 200 ms.
 
+[drain-latency.md](drain-latency.md#the-pacer) has the later threshold and first rate.
+
 ### The other limits
 
 - **Credit** starts at 24 MiB instead of 2, and a window is spread over at least 500 ms. So a link starts at 50 MB/s, and the burst of [Credit](#credit) had 125.

@@ -45,3 +45,12 @@ The halves now apply only with `shared_host`: [replay-pacing.md](replay-pacing.m
 
 Above 800,000/s the bulk half is saturated: the followers' executors take 8 cores, index flushes 1.6,
 zero-filling 1.4, and gateways, mirrors and QUIC 2.
+
+## HTTP threads and the load
+
+The HTTP threads and the benchmark's load threads ran on all cores, and so still queued behind bulk threads. In an outage, the slowest 2% of the requests spent 3.8 ms in those
+threads, against 1.1 ms once they kept to the foreground. With them, half of the cores were too few in a drain, so the foreground now has five eighths.
+[drain-latency.md](drain-latency.md#each-change-by-itself) has the figures of each layout. The same change lowered the baseline's p99 by 5 to 14%.
+
+The load keeps to the foreground, and the test bed's relay to the bulk cores, because real clients and a real WAN use none of the replicas' cores.
+The effect on the throughput of one region, whose HTTP threads now have 20 of 32 cores, was not measured.
