@@ -173,3 +173,14 @@ So 16 B needs everything else in the archive:
 
 The auditor replayed that ledger's 8.9 million events in 10.1 s of CPU time, at a load average of 160. That is 25 times the events of a region at 30,000 transfers/s for each core.
 Its export took 54 s, right after a restart, because replicas serve it at a low priority and the machine had no idle core.
+
+### Replacing a replica without fingerprints
+
+`replacement.toml` with 1 million accounts and 9 million transfers, one run, in memory and at a load average of about 45, without link-time optimization. Five followers each supplied up to three times a budget of 8 MiB/s.
+The installation took 4.3 s for a history of 401 MB, which is **93 MB/s against the target of 100**, and 2.1 million transfers a second. The local p99 was 2.1 and 2.2 times its baseline during the installation and the indexing
+after it. That run is invalid, because other jobs started and ended meanwhile, so the ratio is unknown.
+
+The installer is one thread. In another run its profile was flat, at about 0.5 us for each transfer: decoding, hashing keys, and the index's flushes and merges. That is about 80 MB/s for a core of this machine when it is
+oversubscribed, so 300 MB/s needs the decoding and the index on threads of their own.
+
+The p99 and the drain of an aged ledger were not measured again on a quiet machine.
