@@ -20,7 +20,7 @@ use crate::{
 #[utoipa::path(
     post, path = "/v1/admin/recovery",
     request_body(
-        content = String, description = "An encoded `RecoveryStep`",
+        description = "An encoded `RecoveryStep`",
         content_type = "application/octet-stream"
     ),
     responses((
