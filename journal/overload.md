@@ -52,3 +52,8 @@ Without shedding, 135,000 transfers failed at 60,000 a second and 40,000 at 70,0
 
 **Open: goodput is kept only for clients that hold back.** The second row implies that a refusal costs about 0.28 of an answer, so it falls by 42% at twice the capacity and by 89% at 3.5 times.
 The next step is to stop reading a connection whose requests are mostly refused. The p99 of the first row doubled without any refusal, which one run cannot tell from noise.
+
+## Decision
+
+dcffea3b has the shedding and `measure_overload`, and a later commit reverts it. Many banks use neither SDK, and for them an overload of 3.5 times would cost 89% of the goodput, where queueing costs 14%.
+It returns once a refusal is cheap enough to keep the goodput.

@@ -47,7 +47,6 @@ mod receipts;
 mod reconciliation;
 mod region;
 mod replies;
-mod request_window;
 mod retry;
 mod returns;
 

@@ -11,7 +11,6 @@ use crate::{
     Error,
     connection::{Connection, Dialer},
     leader_probe::LeaderProbe,
-    request_window::RequestWindow,
 };
 
 /// Which of a replica's connections a request uses. With one connection, the megabytes of a
@@ -26,7 +25,6 @@ pub(crate) enum ConnectionClass {
 
 pub(crate) struct Replica {
     pub url: String,
-    pub window: RequestWindow,
     connections: [Connection; 3],
 }
 
@@ -59,8 +57,7 @@ impl Region {
             let dialer = Dialer::new(url, tls.clone(), liveness_timeout)?;
             let connections =
                 [dialer.clone(), dialer.clone(), dialer.adapt_to_slow_link()].map(Connection::new);
-            let url = url.trim_end_matches('/').to_owned();
-            Ok(Replica { url, window: RequestWindow::default(), connections })
+            Ok(Replica { url: url.trim_end_matches('/').to_owned(), connections })
         };
         let replicas = urls.iter().map(build_replica).collect::<Result<_, Error>>()?;
         let (preferred_index, leader_probe, is_link_slow) = Default::default();

@@ -39,7 +39,6 @@ mod returns;
 mod routes;
 mod service;
 mod settlement_accounts;
-mod shedding;
 mod throttle;
 mod usage;
 mod validate;

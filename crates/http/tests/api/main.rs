@@ -7,7 +7,6 @@ mod listings;
 mod replies;
 mod retries;
 mod roles;
-mod shedding;
 mod slow_link;
 mod support;
 mod validation;
