@@ -152,3 +152,8 @@ Any change of a schedule redraws every seed's run, so a test that needs one of `
 | An acknowledgement before the sync | 1 of 48; 25 others ended first in a report of damage | A script with one replica: 20 of 20. With seven, 0 of 20: a majority kept the write, or a replica reported the loss |
 | A vote with a restored disk; five other bugs | 7; 19 to 46 of 48 | Unchanged |
 | Every counter is reached | 1 to 4 of the first 300, for eleven counters | Up to five further rounds of seeds, only while one is missing |
+
+## A rollback that no record showed
+
+Seed 13204315 with `--size 3x1 --lose-regions true` lost a committed entry after `RegionRollback`. That fault is meant only for copies that the record beside
+the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit. The fault now reads the key's record.

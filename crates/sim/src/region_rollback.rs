@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use zledger_consensus::RecoveryState;
-use zledger_replica::find_recorded_log_end;
+use zledger_replica::load_host_record;
 use zledger_storage::{MemoryDisk, Salvage};
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
+use crate::machine::Machine;
 use crate::scenario::SECOND_US;
 use crate::upgrade::UpgradePlan;
 use crate::world::{Event, World};
@@ -31,13 +32,13 @@ impl World {
         self.schedule_event(until_us, Event::Fault(FaultStep::RollBackRegion(region)));
     }
 
-    /// Does nothing unless every replica has stored a commit index that its copy lacks.
+    /// Does nothing unless every replica has stored beside its key a commit index that its copy lacks.
     pub fn roll_back_region(&mut self, region: RegionId) {
         self.update_recovery_state(region);
         let end_us = self.now_us + ROLLBACK_DURATION_US;
         let is_detectable = self.are_disks_intact(region)
             && self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
-                let is_older = |disk| is_older_copy(disk, &machine.disk);
+                let is_older = |disk| is_older_copy(disk, machine);
                 !machine.has_key_disk_fault
                     && machine.recovery_state == RecoveryState::Recovered
                     && machine.old_disk.as_ref().is_some_and(is_older)
@@ -77,7 +78,9 @@ impl World {
     }
 }
 
-fn is_older_copy(copy: &MemoryDisk, current: &MemoryDisk) -> bool {
+/// The record beside the key has a writer of its own, and can lag the one in the data directory.
+fn is_older_copy(copy: &MemoryDisk, machine: &Machine) -> bool {
     let salvage = Salvage::scan(Arc::new(copy.deep_copy())).expect("the copy has no faults");
-    find_recorded_log_end(current).is_ok_and(|index| index > salvage.get_last_index())
+    let record = load_host_record(&machine.key_disk, &machine.signer);
+    record.is_some_and(|entry| entry.index > salvage.get_last_index())
 }
