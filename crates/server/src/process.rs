@@ -295,7 +295,13 @@ fn compute_background_rate(is_shared_host: bool, core_count: usize) -> u64 {
 fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
     let defaults = Settings::default();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // A change of segment stalls a shared device for milliseconds. See `journal/drain-latency.md`.
+    let mut log = defaults.log;
+    if config.shared_host {
+        log.max_segment_bytes = 256 << 20;
+    }
     Settings {
+        log,
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
         reserves_log_space: config.shared_host,

@@ -54,6 +54,7 @@ use crate::error::create_input_error;
 use segment::{Segment, SegmentName};
 
 const MIN_SEGMENT_BYTES: u64 = 2 * SECTOR_SIZE as u64;
+const DEFAULT_MAX_SEGMENT_BYTES: u64 = 32 << 20;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 
 /// Tuning parameters of the log. They may change between runs.
@@ -69,7 +70,11 @@ pub struct LogOptions {
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { initial_segment_bytes: 4 << 20, max_segment_bytes: 32 << 20, max_open_segments: 128 }
+        Self {
+            initial_segment_bytes: 4 << 20,
+            max_segment_bytes: DEFAULT_MAX_SEGMENT_BYTES,
+            max_open_segments: 128,
+        }
     }
 }
 
@@ -88,6 +93,16 @@ impl LogOptions {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the size of the segments at `sequences`, if these options created them. Those below
+    /// the default limit count with that limit.
+    fn estimate_size(&self, sequences: std::ops::Range<u64>) -> u64 {
+        let min_size = self.max_segment_bytes.min(DEFAULT_MAX_SEGMENT_BYTES);
+        let sizes = sequences.clone().map(|sequence| self.get_segment_size(sequence).max(min_size));
+        let deficits = sizes.map(|size| self.max_segment_bytes.saturating_sub(size));
+        let deficit: u64 = deficits.take_while(|&deficit| deficit > 0).sum();
+        (sequences.end - sequences.start) * self.max_segment_bytes - deficit
     }
 
     fn get_segment_size(&self, sequence: u64) -> u64 {
@@ -148,5 +163,18 @@ impl Log {
         let mut writer = LogWriter::new(disk, reader.clone(), writer_state);
         writer.seal_overfull_segment()?;
         Ok((writer, reader))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimate_follows_the_doubling_above_the_default_limit() {
+        let options = LogOptions { max_segment_bytes: 256 << 20, ..LogOptions::default() };
+        let sizes_mib = [0..2, 3..8, 9..11].map(|range| options.estimate_size(range) >> 20);
+        assert_eq!(sizes_mib, [64, 32 + 64 + 128 + 256 + 256, 512]);
+        assert_eq!(LogOptions::default().estimate_size(0..9) >> 20, 9 * 32);
     }
 }

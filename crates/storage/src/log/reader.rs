@@ -103,10 +103,10 @@ impl LogReader {
         self.shared.state.read().layout.last_index
     }
 
-    /// Returns the size of the local segments, if all have the current maximum size.
+    /// Returns the size of the local segments, as far as the current options tell it.
     pub fn estimate_stored_bytes(&self) -> u64 {
         let state = self.shared.state.read();
-        (state.segment.sequence + 1 - state.start.sequence) * self.shared.options.max_segment_bytes
+        self.shared.options.estimate_size(state.start.sequence..state.segment.sequence + 1)
     }
 
     /// Returns the first index that is not only in the archive.
@@ -124,8 +124,7 @@ impl LogReader {
     pub fn find_next_start(&self, retained_bytes: u64) -> Option<u64> {
         let state = self.shared.state.read();
         let (first_index, sequence) = state.catalog.get_second_segment()?;
-        let byte_count =
-            (state.segment.sequence - sequence) * self.shared.options.max_segment_bytes;
+        let byte_count = self.shared.options.estimate_size(sequence..state.segment.sequence);
         (byte_count >= retained_bytes).then_some(first_index)
     }
 
