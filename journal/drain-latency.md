@@ -70,6 +70,23 @@ The rate starts at 1.6 million/s instead of 2. These are means of 12 seeds in th
 
 A higher threshold at low rates, a lower gain and a smaller decrease for one stall each broke the limit on a slow plant, whose first window also pays for starting too high.
 
+## Larger segments, and fast drains
+
+The reference at full size, without the rejoin and with shorter phases, on 4b2d11f3, which is not on main. Each row is one run on 32 cores, without a violation.
+
+| Segments; pacer | Drain, s | Baseline p99, ms | Ratio; worst 5 s | Mean rates, million/s |
+|---|---|---|---|---|
+| 32 MiB; as above | 35.5, invalid from 25 to 40% steal | 45 | | |
+| 256 MiB; as above | 19.7 | 4.3-4.4 | 1.67-1.75; 1.93 | 0.83, 0.77, 1.55 |
+| **256 MiB; a threshold 0.15 higher, and a stall lowers the rate by 30%, not 50%** | **11.5** | 5.0 | 1.69-1.74; 1.81 | 1.94, 1.41, 1.53 |
+
+The last row also had the slower baseline, which explains an unknown part of its gain. The segments' own gain is not established, because the first run is invalid.
+They now double up to 256 MiB with `shared_host`, so a log under 28 MiB takes no more space than before. A restart with such segments was not timed.
+
+In the model, the last row's constants break the limit on every slow plant. So they apply only once a drain has delivered 600,000/s for half a second, and the threshold's
+increase shrinks with the share of requests that were slow without a drain. The first plant then takes 10.6 s at 1.81, and the small machine is unchanged. **That rule is not what the run measured.**
+Making the constants a function of the present rate failed: a region that fell behind became stricter, and the regions finished far apart.
+
 ## Wrong guesses
 
 - **That background work slows the outage by its I/O.** The whole rise was HTTP and load threads that waited behind it for a core.

@@ -188,6 +188,18 @@ own settings every 0.4 s. The wait before a second outage took over 100 s, so on
 - **The sync and the wait for the previous round are half of the rise.** The rest is before the service and after execution, where a task waits for a thread, and that part also rises in an outage.
 - **No variant gained,** apart from stopping the background work in the outage. Run 4 changed two things, and was the worst.
 
+### The curve at fixed rates
+
+5c44d971 with the reference's backlog, 8 million accounts per region and a baseline p99 of 5.2 to 7.6 ms. Each column is one run, without a violation.
+
+| Million holds and outcomes/s | 1.15 | 1.6 | 2.2 | 5 | Feedback, with a threshold of 1.9 to 2.0 |
+|---|---|---|---|---|---|
+| Drain, s | 12.4 | 9.8 | 9.3 | 9.6 | 15.3 |
+| Local p50; p99, ms | 5.3; 13-15 | 6.4; 17-19 | 7.5; 30-36 | 19; 151-178 | 5.0; 11, a ratio of 1.73 to 1.85 |
+
+The bulk cores were saturated at about 2 million/s. After [cheaper execution](drain-cost.md) and [the changes to the commit path](drain-latency.md#larger-segments-and-fast-drains),
+one run of the reference took **11.5 s at a ratio of 1.74**, and 1.81 in its worst 5 s. The outage had 1.39, and the next 10 s 1.2.
+
 ### Wrong guesses
 
 - **That signing points, the spare followers' bursts or large background writes cause the slow requests.** See above.

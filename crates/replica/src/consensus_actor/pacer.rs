@@ -4,7 +4,8 @@
 //! local request lowers it by a factor, and every request raises it by a far smaller one, so it
 //! settles where [`SLOW_SHARE`] more requests are slow than without a drain. A request is slow
 //! between 1.6 and 1.8 times the normal p99: the lower the rate, the higher the threshold. Regions
-//! that share a host therefore settle at similar rates.
+//! that share a host therefore settle at similar rates. A drain that has proven to be fast did not
+//! start far too high, and so may come closer to the limit.
 //!
 //! The floor is over twice the rate at which new deliveries become due, so a backlog always
 //! shrinks. The same rate limits the holds that the gateway sends, and the catch-up of lagging
@@ -42,6 +43,14 @@ const SLOW_SHARE: f64 = 0.007;
 const GAIN_PER_SECOND: f64 = 60.0;
 /// The largest decrease of that logarithm by requests that overlap in time, as those of one stall do.
 const MAX_DECREASE: f64 = LN_2;
+/// A drain is fast once it has delivered at this rate for this long in total.
+const FAST_RATE: f64 = 600_000.0;
+const MIN_FAST_US: u64 = 500_000;
+/// It then has this instead of [`MAX_DECREASE`], and a threshold that is this much higher.
+const FAST_MAX_DECREASE: f64 = 0.35;
+const FAST_EXTRA_SLOW_RATIO: f64 = 0.15;
+/// The extra threshold falls to 0 as the share of requests that are slow without a drain nears this.
+const MAX_NOISE_SHARE: f64 = 0.01;
 /// The averages are updated this often.
 const PERIOD_US: u64 = 50_000;
 /// A drain has ended, or the rate no longer limits it, after this time without a sign of it.
@@ -67,6 +76,8 @@ pub(super) struct Pacer {
     /// Until then, the rate counts as what limits the drain. Any other has not been tested.
     limiting_until_us: u64,
     idle_from_us: u64,
+    /// For how long the present drain has reached [`FAST_RATE`].
+    fast_us: u64,
     /// Requests that began before this time cannot lower the rate below `decrease_min_rate`.
     decrease_start_us: u64,
     decrease_min_rate: f64,
@@ -100,6 +111,7 @@ impl Pacer {
             draining_until_us: 0,
             limiting_until_us: 0,
             idle_from_us: now_us + IDLE_TIMEOUT_US,
+            fast_us: 0,
             decrease_start_us: 0,
             decrease_min_rate: 0.0,
             arrival_count: None,
@@ -231,11 +243,17 @@ impl Pacer {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
         let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
-        let threshold_us = normal_p99_us as f64 * compute_slow_ratio(self.rate);
+        let (extra_ratio, max_decrease) = if self.fast_us >= MIN_FAST_US {
+            let noise = (self.normal.get_slow_share() / MAX_NOISE_SHARE).min(1.0);
+            (FAST_EXTRA_SLOW_RATIO * (1.0 - noise), FAST_MAX_DECREASE)
+        } else {
+            (0.0, MAX_DECREASE)
+        };
+        let threshold_us = normal_p99_us as f64 * (compute_slow_ratio(self.rate) + extra_ratio);
         if self.is_draining() && latency_us as f64 > threshold_us {
             if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
                 self.decrease_start_us = self.now_us;
-                self.decrease_min_rate = self.rate / MAX_DECREASE.exp();
+                self.decrease_min_rate = self.rate / max_decrease.exp();
             }
             self.set_rate((self.rate / step.exp()).max(self.decrease_min_rate.min(self.rate)));
         } else {
@@ -252,6 +270,11 @@ impl Pacer {
         };
         update_average(&mut self.arrival_rate, period.arrival_count, ARRIVAL_SECONDS);
         update_average(&mut self.request_rate, period.latencies_us.len() as u64, REQUEST_SECONDS);
+        if !self.is_draining() {
+            self.fast_us = 0;
+        } else if period.delivered_weight as f64 >= FAST_RATE * seconds {
+            self.fast_us += self.now_us - period.start_us;
+        }
         // No request ends during a stall either, but then nothing is delivered.
         let is_stalled = self.had_backlog && period.delivered_weight == 0;
         let is_idle = self.now_us >= self.idle_from_us && !is_stalled;

@@ -110,6 +110,18 @@ fn rate_converges_on_slow_and_fast_hosts() {
 }
 
 #[test]
+fn stall_lowers_the_rate_less_once_a_drain_has_proven_fast() {
+    for (seconds, expected_percent) in [(0, 50), (1, 70)] {
+        let mut leader = Leader::create_with_normal_latency();
+        (0..seconds).for_each(|_| _ = leader.run_for(1, true, |_, _| 0));
+        let rate = leader.pacer.get_rate();
+        (0..500).for_each(|_| leader.pacer.record_latency(50_000));
+        leader.pacer.advance_time(leader.now_us + 1, true);
+        assert_eq!(leader.pacer.get_rate() * 100 / rate, expected_percent, "after {seconds} s");
+    }
+}
+
+#[test]
 fn rate_stays_below_where_only_the_p99_doubles() {
     let delivered = Leader::create_with_normal_latency().measure_drain(|rate, now_us| {
         if rate > 700_000 && now_us.is_multiple_of(25 * REQUEST_INTERVAL_US) { 5_000 } else { 0 }
