@@ -73,3 +73,16 @@ two commands ran concurrently. Each command that succeeded ended 3 to 9 s after 
 - A replica that starts an epoch with an empty disk is proven, so it copies the log instead of installing a snapshot.
 - The refusal of a log that ends inside the blocks of a readmission has only a unit test.
 - An export has the statement as an event, but `audit replay` does not list it as an incident.
+
+## A second recovery before the absent hosts have caught up
+
+Seed 13500245 never accepted a write again. One of three voters missed a recovery. The power then failed, a second disk was wiped, and the first
+host returned and joined the epoch as behind. One disk of three counted as intact, so the command demanded `--accept-loss-above`, as the manual says.
+The simulated operator passed that only after a restore. The product was right to ask: a join overwrites the disk's origin, so nothing shows any more that the log is complete.
+
+| Option | Result |
+|---|---|
+| Count such a host as a lost disk in the fault budget | Rejected: no seed would reach the situation again |
+| Let the operator accept every demand | Rejected: it would hide a command that declares a loss without cause |
+| Accept it only if late joins explain the demand and the command lists no lost commit, and do not tell the checker | Chosen. `scripts/second_recovery.rs` timed out before, and now shows that nothing is lost with 3 and 5 voters |
+| Store that the disk was intact at the join, and count it in a recovery | Not built. It would spare the operator the option and the chain a record of a possible loss, but needs a new state in the identity file and in the model |

@@ -22,7 +22,9 @@ impl World {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
+            let is_ready = status.is_some_and(|status| status.waiting_for.is_none());
+            machine.is_joining_epoch &= !is_ready || machine.has_failed_process();
+            if is_ready
                 && !is_losing_power
                 && !machine.has_corrupt_log
                 && machine.disk_fault != Some(Fault::FailReads)

@@ -213,6 +213,24 @@ impl World {
         self.schedule_epoch_step(delay_us, EpochStep::Poll(region));
     }
 
+    fn is_disk_intact(&self, address: Address) -> bool {
+        let machine = &self.machines[address];
+        !machine.is_retired && machine.recovery_state != RecoveryState::DataLost
+    }
+
+    /// Returns whether the refusal `cause` is due only to intact disks that count as behind, because
+    /// their replicas have joined an epoch late. The operator then accepts the possible loss, once
+    /// no host is retired. The checker is not told, and so permits none.
+    fn is_refused_for_late_voters(&self, region: RegionId, cause: &str) -> bool {
+        let voters = self.list_voters(region);
+        let is_counted =
+            |&&it: &&Address| self.is_disk_intact(it) && !self.machines[it].is_joining_epoch;
+        let mut findings = cause.lines().filter(|line| line.starts_with("  "));
+        findings.all(|line| line.contains("too few disks are intact"))
+            && 2 * voters.iter().filter(is_counted).count() < voters.len()
+            && self.list_replicas(region).all(|it| !self.machines[it].is_retired)
+    }
+
     /// The operator states that no disk was restored undetectably, and so waits while that is false
     /// of more than half of the voters.
     fn create_attempt(
@@ -221,10 +239,7 @@ impl World {
         recovery: &PendingRecovery,
     ) -> Option<(Attempt, Vec<Option<u64>>)> {
         let voters = self.list_voters(region);
-        let is_intact = |address: &&Address| {
-            let machine = &self.machines[**address];
-            !machine.is_retired && machine.recovery_state != RecoveryState::DataLost
-        };
+        let is_intact = |address: &&Address| self.is_disk_intact(**address);
         if !recovery.is_restored && 2 * voters.iter().filter(is_intact).count() < voters.len() {
             return None;
         }
@@ -260,7 +275,7 @@ impl World {
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");
                 let height = cause.rsplit_once("--accept-loss-above ").map(|it| it.1.parse().ok());
-                if recovery.is_restored {
+                if recovery.is_restored || self.is_refused_for_late_voters(region, &cause) {
                     recovery.accepted_loss_height = height.flatten();
                 }
             }

@@ -72,6 +72,9 @@ pub(crate) struct Machine {
     pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
     pub recovery_state: RecoveryState,
+    /// Whether the replica has joined an epoch that started without it, and has not been ready
+    /// since. It then reports that it is behind, whatever `recovery_state` is.
+    pub is_joining_epoch: bool,
     /// Whether the machine stays down until the permanent faults end.
     pub is_retired: bool,
     /// Whether the operator has asked for its removal, which may be committed at any later time.
@@ -102,6 +105,7 @@ impl Machine {
             unmounted_disk: None,
             has_key_disk_fault: false,
             recovery_state: RecoveryState::Unverified,
+            is_joining_epoch: false,
             is_retired: false,
             may_be_removed: false,
             clock_offset_ms: 0,
@@ -274,7 +278,8 @@ impl World {
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
             None if let Some(counter) = classify_restart(error, recovery) => {
-                self.coverage.count(counter)
+                self.coverage.count(counter);
+                self.machines[address].is_joining_epoch |= counter == Counter::EpochJoined;
             }
             None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);

@@ -5,6 +5,7 @@ mod deferred_sync;
 mod key_directory;
 mod partial_activation;
 mod restored_vote;
+mod second_recovery;
 mod slow_disks;
 
 use zledger_consensus::DiskOrigin;

@@ -1,0 +1,59 @@
+//! A second power cut and a lost disk, before the hosts that missed a recovery have caught up.
+
+use zledger_consensus::{DiskOrigin, RecoveryState};
+use zledger_types::RegionId;
+
+use super::run_script;
+use crate::Options;
+use crate::check::Verdict;
+use crate::world::World;
+
+const REGION: RegionId = RegionId(0);
+
+fn cut_power_twice(world: &mut World) -> Verdict {
+    world.run_until(world.scenario.safety_end_us)?;
+    world.run_recovery()?;
+    let voters = world.list_voters(REGION);
+    let (absent, present) = voters.split_at(voters.len() / 2);
+    for &address in &voters {
+        world.cut_power(address);
+        world.machines[address].is_retired = absent.contains(&address);
+        world.schedule_restart(address);
+    }
+    world.wait_until("the first recovery ends", |world| {
+        world.is_true_on(present, |status| status.epoch > 0 && status.waiting_for.is_none())
+    })?;
+    // An interrupted recovery uses up a number.
+    let process = world.machines[present[0]].process.as_ref().expect("the replica is ready");
+    let first_epoch = process.replica.service.get_status().epoch;
+    let base_height = world.checker.get_height(REGION);
+    let operation = world.draw_local_write(REGION);
+    world.require_operation(REGION, None, operation);
+    world.wait_for_replies("the first epoch records a transfer")?;
+    assert!(world.checker.get_height(REGION) > base_height);
+
+    for &address in &voters {
+        world.cut_power(address);
+        world.machines[address].is_retired = false;
+        world.schedule_restart(address);
+    }
+    let wiped = &mut world.machines[present[0]];
+    wiped.format_disk(DiskOrigin::Replaced, [0; 16]);
+    wiped.recovery_state = RecoveryState::DataLost;
+    world.run_recovery()?;
+    assert!(
+        world.is_true_on(&voters, |status| status.epoch > first_epoch),
+        "{}",
+        world.describe_processes()
+    );
+    Ok(())
+}
+
+/// The command demands `--accept-loss-above`, and the checks still permit no loss.
+#[test]
+fn second_recovery_beside_hosts_that_missed_the_first_loses_nothing() {
+    for (seed, size) in [(0, (1, 3)), (0, (3, 3)), (2, (2, 5))] {
+        let options = Options { size: Some(size), outage_hours: Some(0), ..Options::default() };
+        run_script(seed, options, cut_power_twice);
+    }
+}
