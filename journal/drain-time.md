@@ -205,3 +205,34 @@ one run of the reference took **11.5 s at a ratio of 1.74**, and 1.81 in its wor
 - **That signing points, the spare followers' bursts or large background writes cause the slow requests.** See above.
 - **That the bytes on the device limit the drain,** [above](#what-it-shows) and in the design's device cost. That cost fell to a third, and the drain got no shorter.
 - **That the device allows only about 450 MB/s** within the ratio, so that 10 s needs at most 28 B written per transfer and no reads. That was concluded from the padding alone. The probe ran 1,000 MB/s in small writes at a p99 of 2.3 ms.
+
+## The pacer of 7e2570a1
+
+The reference at its full size on one idle machine, with the default and a looser pacer alternating in one binary (0a80d262). The looser one has
+`PACER_NOISE_FACTOR=0 PACER_RATIO_OFFSET=0.25 PACER_DECREASE=0.25`, a baseline of 15 s, an outage of 10 s and only 5 s afterwards. All runs were valid.
+
+| Seed | Pacer | Baseline p99, ms | Drain, s | Its p99, ms | Ratio; worst 5 s | The pacers' means, thousands/s |
+|---|---|---|---|---|---|---|
+| 3430 | Default | 4.4 | 15.8 | 7.3 | 1.65; 1.73 | 935, 1,023, 1,155 |
+| 3431 | Looser | 4.4 | 13.3 | 8.0 | 1.84; 1.95 | 1,346, 1,147, 1,168 |
+| 3432 | Default | 4.5 | 19.0 | 7.4 | 1.67; 1.75 | 1,064, 1,279, 789 |
+| 3433 | Looser | 4.8 | 12.1 | 8.2 | 1.72; 1.78 | 1,788, 1,487, 1,280 |
+| 3434 | Default | 4.1 | 19.0 | 6.8 | 1.69; 1.78 | 1,229, 1,175, 795 |
+
+- **The slowest region sets the time.** In both runs of 19 s one pacer ran at two thirds of the fastest, while the three shared one device and had the same p99.
+- The 11.5 s of an earlier run had a baseline of 5.0 ms and a p99 of 8.7. So 10 s needs about 9 ms, which is over twice a quiet baseline: the pacer alone will not reach it.
+- Seed 3434's next 60 s had a ratio of 1.97, and 2.70 in the worst 5 s, in all regions at once. The cause is unknown. Its bytes equal those of the other runs.
+- The worst 5 s of the rejoin had 2.1 to 2.4 in all three runs, also in the regions without a fault.
+
+### Other scenarios
+
+4b2d11f3 with `LAB_SEGMENT_MIB=256 PACER_RATIO_OFFSET=0.15 PACER_DECREASE=0.35`, seeds 3420 to 3425, one valid run each and no violation. Ratios are the worst region's.
+
+| Scenario | Transfers, million | Drain, s | Ratio; worst 5 s |
+|---|---|---|---|
+| `drain-refunds` | 6.0 | 13.5 | 1.76; 1.83 |
+| `drain-leader-kill` | 6.0 | 8.5 | 1.77 before the kill, 6.85 in the failover's phase, 1.57 after it |
+| `drain-high-load` | 6.1 | 7.2 | 1.65; 1.74 |
+| `drain-rejoin` | 6.0 | 14.6 | **2.05; 2.80** while the replicas rejoin |
+| `drain-bare-majority` | 4.4 | 4.0 | 1.61 |
+| `drain-100-mbit` | 6.4 | 19.0, at 83 Mbit/s | 1.71; 1.79 |
