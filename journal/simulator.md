@@ -157,3 +157,11 @@ Any change of a schedule redraws every seed's run, so a test that needs one of `
 
 Seed 13204315 with `--size 3x1 --lose-regions true` lost a committed entry after `RegionRollback`. That fault is meant only for copies that the record beside
 the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit. The fault now reads the key's record.
+
+## Seeds 14000000..14007500
+
+On 4ab00ff6, 19 of these 7,500 seeds failed, all in liveness checks. Eighteen involved [recoveries](epochs.md), and pass now. The range was not repeated after those fixes.
+
+Seed 14006930 is open: "every unsent hold expires" times out. Its two regions are cut apart after steps of a majority's clocks, and neither has a time source.
+An undecidable deadline may hold its channel, and that wait lacks the exemption of the one before it. But it compares deadlines with the last block's time,
+so the product may be at fault. It needs a diagnosis, and then a fix or a row among the known issues with a test.
