@@ -156,4 +156,15 @@ Any change of a schedule redraws every seed's run, so a test that needs one of `
 ## A rollback that no record showed
 
 Seed 13204315 with `--size 3x1 --lose-regions true` lost a committed entry after `RegionRollback`. That fault is meant only for copies that the record beside
-the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit. The fault now reads the key's record.
+the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit.
+
+| Precondition of the fault | Result |
+|---|---|
+| The data directory's record | Fails that seed, although the product is within its limit |
+| The key's record | Passes it, but a missing or outdated record skips the fault. It could not have found the bug of seed 920142 |
+| Also the data directory's record when the writer last ran | Still fails it. The guess that the writer had not yet run was wrong |
+| The same, counting only polls after the consensus actor's first step | Passes it, and fails a script that removes the records. Chosen |
+
+The replica had restarted 34 ms before the rollback. The writer's first poll came before the consensus actor had found the creation time, so it wrote
+nothing, while the same step stored 28 in the data directory. Its next poll was due 17 ms after the rollback. A fixed margin of time was not tried,
+because a pause or a stall can outlast any margin.
