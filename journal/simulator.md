@@ -168,3 +168,11 @@ the key shows, but it tested the record in the data directory. That had index 28
 The replica had restarted 34 ms before the rollback. The writer's first poll came before the consensus actor had found the creation time, so it wrote
 nothing, while the same step stored 28 in the data directory. Its next poll was due 17 ms after the rollback. A fixed margin of time was not tried,
 because a pause or a stall can outlast any margin.
+
+## Open: a checkpoint with two values after two successive losses
+
+Seed 13200123 with `--size 3x1 --outage-hours 0` fails at 88be06d1. Regions 0 and 2 commit checkpoints 4 to 6 without region 1. Region 0 loses its disk at 5 s,
+is readmitted without them, and abstains. Before it has caught up, region 2 is restored with a rollback at 15 s, and an alarm stops it at 19 s.
+`must_abstain` then lets region 0 vote, because it assumes that the regions that are not stopped remember its votes. Region 1 never had those entries, so the two commit
+another checkpoint 4. Region 2's backup, of height 94, probably has the first one, which was not checked. If so, the exception for two regions that are lost together does not cover it.
+Either region 0 must keep abstaining until it has the stopped region's checkpoints, or the guarantees and the checker need the exception. It has no row among the known issues and no test yet.
