@@ -167,7 +167,7 @@ the key shows, but it tested the record in the data directory. That had index 28
 
 The replica had restarted 34 ms before the rollback. The writer's first poll came before the consensus actor had found the creation time, so it wrote
 nothing, while the same step stored 28 in the data directory. Its next poll was due 17 ms after the rollback. A fixed margin of time was not tried,
-because a pause or a stall can outlast any margin.
+because a pause or a stall can outlast any margin. The fixed seeds and seeds 13202000..13202300 pass; 17 of the latter roll a region back.
 
 ## Open: a checkpoint with two values after two successive losses
 
