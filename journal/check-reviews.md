@@ -98,7 +98,7 @@ The deleted tests in `crates/consensus`, `rejoin.rs` and `resumption.rs` were ju
 | `backup_must_have_the_recorded_entry_of_the_same_cluster` | **Weaker.** `compare_log` has no unit test. No test asserts its finding for another term at the same height, or for another cluster |
 | A restore beside a log with other committed entries | **Weaker.** No test asserts the refusals `has committed blocks that the selected log ... lacks` and `logs of different clusters` |
 | `commit_index_of_a_directory_without_a_log_prevents_an_unaccepted_loss` | No replacement. If the disk counts as behind, consent is still needed, but nothing tests that the lost heights are named |
-| `running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region` | **An expected failure was deleted without a fix.** The limits in [epochs](epochs.md#limits) still have the second copy. It needs a test again |
+| `running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region` | **An expected failure was deleted without a fix.** `docs/guarantees.md` states the second copy as a limit, but no test shows it, and two journal entries still name this one |
 
 | Change | Verdict |
 |---|---|
