@@ -1,6 +1,7 @@
 //! The arithmetic of rate limits and shared capacities. It reads no clock.
 
 mod token_bucket;
+pub mod trace;
 
 pub use token_bucket::TokenBucket;
 

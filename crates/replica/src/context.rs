@@ -91,7 +91,10 @@ impl Context {
         /// No client waits for the disk of an idle replica.
         const IDLE_FACTOR: u64 = 16;
         let factor = if self.executor.get().is_idle { IDLE_FACTOR } else { 1 };
-        factor * self.settings.background_bytes_per_second
+        let rate = zledger_flow_control::trace::get_override(
+            zledger_flow_control::trace::Parameter::BackgroundRate,
+        );
+        factor * rate.unwrap_or(self.settings.background_bytes_per_second)
     }
 
     pub fn region(&self) -> RegionId {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::{Entry, LogSource};
+use zledger_flow_control::trace::{self, EventKind};
 use zledger_mirror::AccountScan;
 use zledger_state::{BlockResults, Execution, Ledger, SigningPoint};
 use zledger_types::view::RegionView;
@@ -86,6 +87,7 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
+        let start_us = trace::read_time_us();
         let has_stopped_writes = self.execute_implied_stop(entry)?;
         let block = decode_block(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
@@ -157,6 +159,7 @@ impl Executor {
                 is_retained && entry.index > self.context.recovered_height && status.is_recovered;
             ports.send(StateRootInput::Capture(capture.into()));
         }
+        let is_signing_point = signing_point.is_some();
         if let Some(view) = new_view {
             if signing_point.is_some() || concerns_gateway {
                 self.outbox.read_ahead(&view, &self.context.reads, ports);
@@ -170,6 +173,13 @@ impl Executor {
                 }
                 None => {}
             }
+        }
+        if status.is_leader {
+            trace::record_event(
+                EventKind::Execution,
+                start_us,
+                [entry.index, is_signing_point.into(), 0, 0],
+            );
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::WriteBatch;
+use zledger_flow_control::trace::{self, EventKind};
 use zledger_storage::LogWriter;
 use zledger_types::ProtocolVersion;
 
@@ -24,6 +25,9 @@ pub struct LogActor {
     writer: LogWriter,
     unsynced_number: Option<u64>,
     has_unsynced_entries: bool,
+    /// For the trace: the last appended index, and the payload bytes since the last sync.
+    last_index: u64,
+    unsynced_bytes: u64,
     copy_limit: CopyLimit,
     context: Arc<Context>,
     /// The version that the directory's identity records.
@@ -37,6 +41,8 @@ impl LogActor {
             writer,
             unsynced_number: None,
             has_unsynced_entries: false,
+            last_index: 0,
+            unsynced_bytes: 0,
             copy_limit: CopyLimit::default(),
             context,
             stored_version,
@@ -55,13 +61,27 @@ impl Actor for LogActor {
         }
         self.unsynced_number = Some(batch.number);
         self.has_unsynced_entries |= !batch.entries.is_empty();
+        for entry in &batch.entries {
+            self.last_index = entry.index;
+            self.unsynced_bytes += entry.payload.len() as u64;
+        }
         self.writer.append(&batch.hard_state, &batch.entries)
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         if let Some(number) = self.unsynced_number.take() {
             let start_us = ports.now().monotonic_us;
+            let trace_start_us = trace::read_time_us();
             self.writer.sync()?;
+            if self.has_unsynced_entries {
+                let values = [
+                    self.last_index,
+                    std::mem::take(&mut self.unsynced_bytes),
+                    self.context.region().index() as u64,
+                    0,
+                ];
+                trace::record_event(EventKind::LogSync, trace_start_us, values);
+            }
             let end_us = ports.now().monotonic_us;
             self.context.log_syncs.record_completion(number, end_us);
             ports.send(ConsensusInput::Persisted(number));

@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use zledger_flow_control::trace::{self, EventKind, Parameter};
 use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::ProtocolVersion;
 use zledger_types::view::RegionView;
@@ -263,7 +264,9 @@ impl Maintenance {
 
     fn sync_files_if_due(&mut self, ports: &impl Ports) -> io::Result<()> {
         let start_us = ports.now().monotonic_us;
-        if start_us >= self.next_file_sync_us {
+        if start_us >= self.next_file_sync_us
+            && trace::get_override(Parameter::FileSyncPaused).is_none()
+        {
             self.context.history.files.sync()?;
             // After a lack of space or of file descriptors, the next call tries again.
             _ = self.context.cluster_id.store_creation_time(&*self.disk);
@@ -307,8 +310,11 @@ impl Maintenance {
     fn step_scrub(&mut self, now_us: u64, has_other_work: bool) -> io::Result<()> {
         let (context, pace) = (&self.context, &mut self.scrub_pace);
         pace.refill(context, now_us, has_other_work, self.is_deferring);
-        while pace.can_step() {
-            match self.scrub.run_step(context, &self.disk)? {
+        while pace.can_step() && trace::get_override(Parameter::ScrubPaused).is_none() {
+            let start_us = trace::read_time_us();
+            let cost = self.scrub.run_step(context, &self.disk)?;
+            trace::record_event(EventKind::Scrub, start_us, [0; 4]);
+            match cost {
                 Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
                 Some(byte_count) => pace.charge_step(byte_count),
                 None => pace.pause_until(now_us + context.settings.scrub_pause_ms * 1000),
@@ -356,6 +362,11 @@ impl Actor for Maintenance {
         self.record_commit_index(ports);
         self.time_record.update_record(&self.context, &*self.disk, ports);
         self.sync_files_if_due(ports)?;
+        if trace::get_override(Parameter::MaintenancePaused).is_some()
+            && !self.context.history.index.has_urgent_work()
+        {
+            return Ok(Some(start_us + IDLE_INTERVAL_US));
+        }
         let is_paused = self.is_deferring && !self.context.health.is_low_on_space();
         self.archiver.poll(&self.context, self.scrub.snapshot_height, is_paused, ports);
         let is_for_snapshot = self.snapshot.is_some() || self.has_snapshot_prerequisites();

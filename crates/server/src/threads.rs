@@ -101,6 +101,7 @@ impl Spawner {
             loop {
                 if actor.is_on_write_path() != is_promoted {
                     is_promoted = !is_promoted;
+                    zledger_flow_control::trace::publish_role(is_promoted);
                     if is_promoted { Foreground } else { class }.enter();
                 }
                 let deadline = actor.poll(ports)?.map(|time_us| ports.to_instant(time_us));

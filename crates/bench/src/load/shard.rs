@@ -16,6 +16,7 @@ use crate::history::{Timestamp, Transfer};
 use crate::scenario::Load;
 use crate::session::{Recording, Session, TimedSample};
 use crate::workload::Workload;
+use zledger_flow_control::trace::{self, EventKind};
 
 /// Status reads choose among this many recently acknowledged transfers.
 const RECENT_TRANSFER_COUNT: usize = 16_384;
@@ -81,6 +82,7 @@ impl Shard {
         scheduled_at: Timestamp,
     ) {
         let microseconds = self.session.context.clock.read_time().saturating_sub(scheduled_at);
+        let start_us = trace::read_time_us() - microseconds;
         self.session.recording.lock().send_delays.push(TimedSample { scheduled_at, microseconds });
         if !duplicates.is_empty() {
             tokio::spawn(self.clone().send_duplicates(duplicates, retry_delay));
@@ -89,6 +91,11 @@ impl Shard {
         let Ok(outcomes) = self.session.submit_transfers(&batch, scheduled_at).await else {
             return;
         };
+        trace::record_event(
+            EventKind::Client,
+            start_us,
+            [batch[0].id.as_u128() as u64, self.session.region as u64, microseconds, 0],
+        );
         if let Some(probe) = &self.finality_probe {
             probe.offer_transfers(&self.session, &batch, &outcomes, scheduled_at);
         }

@@ -14,6 +14,7 @@ use crate::metrics::Phase;
 use crate::progress::Stage;
 use crate::scenario::{Action, Step};
 use crate::usage::UsageInterval;
+use zledger_flow_control::trace::{self};
 
 const MESSAGE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the next step, which may stop a replica, waits for the metrics of a phase's end.
@@ -26,6 +27,7 @@ impl Runner {
         let (mut gap_start, mut has_new_backlog) = (None, false);
         for (index, step) in steps.iter().enumerate() {
             let stage = self.progress.start_stage(&describe_step(step, index, steps.len()));
+            trace::publish_step(step.label.as_deref().unwrap_or(&step.name));
             if matches!(step.action, Action::Heal(_)) {
                 let needs_eviction = std::mem::take(&mut has_new_backlog);
                 if needs_eviction {

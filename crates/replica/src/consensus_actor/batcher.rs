@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use zledger_flow_control::trace::{self, Parameter};
 use zledger_types::view::RegionView;
 use zledger_types::{
     AdminAction, Block, Command, Control, DirectoryChange, Now, Position, RegionId, Request,
@@ -126,6 +127,7 @@ pub(super) struct Batcher {
     intake: Intake,
     holds: Holds,
     are_submissions_paused: bool,
+    has_skipped_deliveries: bool,
     /// The next round's time. Without one, a round has only control commands.
     time: Option<RoundTime>,
     controls: Queue<Command>,
@@ -151,6 +153,7 @@ impl Batcher {
             intake,
             holds: Holds::default(),
             are_submissions_paused: false,
+            has_skipped_deliveries: false,
             time: Some(RoundTime::default()),
             controls: Queue::new(),
             deliveries: Queue::new(),
@@ -328,7 +331,12 @@ impl Batcher {
         let has_alarm = (self.controls.items.iter())
             .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
         let mut commands = self.controls.take(control_weight);
-        let deliveries = self.take_deliveries();
+        let is_late = trace::get_override(Parameter::LateRequestUs).is_some_and(|limit_us| {
+            small.iter().any(|part| part.arrived_at_us + limit_us < now.monotonic_us)
+        });
+        self.has_skipped_deliveries = is_late && !self.has_skipped_deliveries;
+        let deliveries =
+            if self.has_skipped_deliveries { Vec::new() } else { self.take_deliveries() };
         let has_delivery_batch =
             deliveries.iter().map(|delivery| delivery.weight).sum::<usize>() > MAX_SMALL_WEIGHT;
         let is_split = !small.is_empty() && (has_delivery_batch || !large.is_empty());
@@ -471,7 +479,11 @@ impl Batcher {
         }
         let (mut deliveries, mut byte_count) = (Vec::new(), 0);
         while byte_count < ROUND_DELIVERY_BYTES
-            && let Some(delivery) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+            && let Some(size) = self.deliveries.items.front().map(|it| it.0.bytes.len())
+            && let percent = trace::get_override(Parameter::BytePercent).unwrap_or(0) as usize
+            && let Some(delivery) = self.deliveries.pop_if(|weight| {
+                self.pacer.try_spend((weight * (100 - percent) + size * percent / 16) / 100)
+            })
         {
             byte_count += delivery.bytes.len();
             deliveries.push(delivery);
@@ -486,7 +498,8 @@ impl Batcher {
     fn can_propose_delivery_batch(&self) -> bool {
         self.has_time()
             && self.unexecuted.iter().filter(|block| block.has_delivery_batch).count()
-                < MAX_UNEXECUTED_DELIVERY_BATCH_COUNT
+                < trace::get_override(Parameter::UnexecutedBatchCount)
+                    .map_or(MAX_UNEXECUTED_DELIVERY_BATCH_COUNT, |it| it as usize)
     }
 
     fn classify_block(&self, block: &Block) -> PendingContent {

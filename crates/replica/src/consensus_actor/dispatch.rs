@@ -3,6 +3,7 @@
 use std::io;
 
 use zledger_consensus::{Entry, Status};
+use zledger_flow_control::trace::{self, EventKind};
 
 use super::ConsensusActor;
 use crate::{ExecutorInput, Ports};
@@ -52,6 +53,9 @@ impl ConsensusActor {
         self.losses.record_entries(&entries);
         self.fence.record_entries(&entries);
         if let Some(last) = entries.last() {
+            if status.is_leader {
+                trace::record_event(EventKind::Dispatch, 0, [entries[0].index, last.index, 0, 0]);
+            }
             self.dispatched_height = last.index;
             let byte_count =
                 entries.iter().map(|entry| entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES).sum();

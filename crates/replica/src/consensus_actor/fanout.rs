@@ -11,6 +11,7 @@
 //! `journal/leader-cost.md`.
 
 use zledger_consensus::{Status, Urgency};
+use zledger_flow_control::trace::{self, Parameter};
 
 /// The longest time that a message is held.
 const MAX_DELAY_US: u64 = 10_000;
@@ -55,6 +56,7 @@ pub(super) struct Fanout<M> {
     /// Since when an entry has been waiting without the commit index advancing.
     waiting_since_us: Option<u64>,
     mean_wait_us: f64,
+    extra_count: Option<u64>,
     /// Set from a late commit, or a change of leader, until the next commit.
     is_broadcasting: bool,
     is_leader: bool,
@@ -70,6 +72,7 @@ impl<M: Clone> Fanout<M> {
             commit_index: 0,
             waiting_since_us: None,
             mean_wait_us: 0.0,
+            extra_count: None,
             is_broadcasting: true,
             is_leader: false,
             is_message_expected: false,
@@ -97,7 +100,9 @@ impl<M: Clone> Fanout<M> {
                 self.mean_wait_us += WAIT_GAIN * (wait_us - self.mean_wait_us);
             }
             if std::mem::take(&mut self.is_broadcasting) {
-                let non_quorum = list_non_quorum();
+                let mut non_quorum = list_non_quorum();
+                let extra_count = trace::get_override(Parameter::ExtraFollowerCount).unwrap_or(0);
+                non_quorum.drain(..non_quorum.len().min(extra_count as usize));
                 for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
                     peer.is_non_quorum = non_quorum.contains(&replica);
                 }
@@ -106,6 +111,9 @@ impl<M: Clone> Fanout<M> {
         if status.last_index > status.commit_index {
             self.waiting_since_us.get_or_insert(now_us);
         }
+        let extra_count = trace::get_override(Parameter::ExtraFollowerCount);
+        self.is_broadcasting |=
+            std::mem::replace(&mut self.extra_count, extra_count) != extra_count;
         let is_late = self.get_late_time_us().is_some_and(|time_us| time_us <= now_us);
         self.is_broadcasting |= is_late || !status.is_leader;
         self.is_leader = status.is_leader;
@@ -117,11 +125,21 @@ impl<M: Clone> Fanout<M> {
         if usize::from(replica) >= self.peers.len() {
             self.peers.resize_with(usize::from(replica) + 1, Peer::new);
         }
+        let rank =
+            self.peers[..usize::from(replica)].iter().filter(|it| it.is_non_quorum).count() as u64;
         let peer = &mut self.peers[usize::from(replica)];
         let delay_us = match urgency {
             _ if now_us < peer.has_clients_until_us => 0,
             Urgency::Commit if self.is_leader => MAX_DELAY_US,
-            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_non_quorum => MAX_DELAY_US,
+            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_non_quorum => {
+                let period_us =
+                    trace::get_override(Parameter::FanoutDelayUs).unwrap_or(MAX_DELAY_US);
+                if trace::get_override(Parameter::StaggeredFanout).is_some() {
+                    period_us - (now_us + rank * period_us / 3) % period_us
+                } else {
+                    period_us
+                }
+            }
             Urgency::Read => {
                 peer.delays_read = true;
                 MAX_READ_DELAY_US
@@ -157,7 +175,9 @@ impl<M: Clone> Fanout<M> {
 
     fn get_late_time_us(&self) -> Option<u64> {
         let (min_us, max_us) = LATE_LIMITS_US;
-        let limit_us = ((self.mean_wait_us * LATE_RATIO) as u64).clamp(min_us, max_us);
+        let ratio =
+            trace::get_override(Parameter::LatePercent).map_or(LATE_RATIO, |it| it as f64 / 100.0);
+        let limit_us = ((self.mean_wait_us * ratio) as u64).clamp(min_us, max_us);
         self.waiting_since_us.map(|since_us| since_us + limit_us)
     }
 }

@@ -99,6 +99,7 @@ pub struct ConsensusActor {
     is_identification_pending: bool,
     /// The payload size of the last block that this replica proposed.
     proposed_bytes: usize,
+    previous_round_height: u64,
     /// The last height and the payload size of each dispatch that is not yet executed.
     unexecuted: VecDeque<(u64, u64)>,
     unexecuted_bytes: u64,
@@ -141,6 +142,7 @@ impl ConsensusActor {
             reads: Reads::default(),
             is_identification_pending: false,
             proposed_bytes: 0,
+            previous_round_height: 0,
             unexecuted: VecDeque::new(),
             unexecuted_bytes: 0,
             next_tick_us: 0,

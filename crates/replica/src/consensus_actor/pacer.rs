@@ -15,6 +15,7 @@ mod normal_latency;
 use std::f64::consts::LN_2;
 
 use zledger_flow_control::TokenBucket;
+use zledger_flow_control::trace::{self, Parameter};
 use zledger_geo::DrainDemand;
 
 use self::normal_latency::NormalLatency;
@@ -159,7 +160,9 @@ impl Pacer {
         };
         // The floor holds even if there is only one round per period. Idle time is not saved up.
         let floor_seconds = if self.had_backlog { period_seconds } else { 0.0 };
-        self.tokens = refill(self.rate, QUOTA_SECONDS).max(refill(self.get_floor(), floor_seconds));
+        let quota_seconds =
+            trace::get_override(Parameter::QuotaUs).map_or(QUOTA_SECONDS, |it| it as f64 / 1e6);
+        self.tokens = refill(self.rate, quota_seconds).max(refill(self.get_floor(), floor_seconds));
         self.had_backlog = has_backlog;
     }
 
@@ -209,7 +212,8 @@ impl Pacer {
             (true, false) => self.rate.max(INITIAL_RATE),
             (false, _) => INITIAL_RATE,
         };
-        self.rate = rate.min(max_rate).max(self.get_floor());
+        self.rate = trace::get_override(Parameter::Rate)
+            .map_or(rate.min(max_rate).max(self.get_floor()), |it| it as f64);
     }
 
     /// The control loop: one step for a local request that has just ended.

@@ -1,6 +1,7 @@
 //! From a submission to the log: forwarding to the leader, and the leader's proposals.
 
 use zledger_consensus::Status;
+use zledger_flow_control::trace::{self, EventKind};
 use zledger_types::Now;
 
 use super::batcher::Round;
@@ -77,7 +78,9 @@ impl ConsensusActor {
         if due_time_us > now.monotonic_us {
             return Some(due_time_us);
         }
+        let start_us = trace::read_time_us();
         let Round { blocks, deliveries, responses } = batcher.build_round(last_index + 1, now);
+        self.previous_round_height = last_index;
         let last_height = last_index + blocks.len() as u64;
         for (height, block) in (last_index + 1..).zip(blocks) {
             let deliveries = if height == last_height { &deliveries[..] } else { &[] };
@@ -87,6 +90,12 @@ impl ConsensusActor {
             let index = self.consensus.propose(payload.into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
         }
+        let weight = deliveries.iter().map(|delivery| delivery.weight as u64).sum();
+        trace::record_event(
+            EventKind::Round,
+            start_us,
+            [last_index + 1, last_height, weight, self.proposed_bytes as u64],
+        );
         responses.into_iter().for_each(|response| self.send_response(response, ports));
         None
     }
@@ -103,6 +112,9 @@ impl ConsensusActor {
     /// Batching is self-clocked: a round starts when the previous one is committed, or, with
     /// [`overlap_rounds`](crate::Settings::overlap_rounds), when only one small block is not.
     pub(super) fn can_start_round(&self, last_index: u64) -> bool {
+        if trace::get_override(trace::Parameter::OverlapBytes).is_some() {
+            return self.previous_round_height.min(last_index) <= self.dispatched_height;
+        }
         let can_overlap =
             self.context.settings.overlap_rounds && self.proposed_bytes <= MAX_OVERLAPPED_BYTES;
         last_index <= self.dispatched_height + u64::from(can_overlap)

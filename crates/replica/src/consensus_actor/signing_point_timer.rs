@@ -1,5 +1,7 @@
 //! When the leader makes a block a signing point.
 
+use zledger_flow_control::trace::{self, Parameter};
+
 /// A signing point follows this much weight at once. One unit changes at most two accounts, so with
 /// the last block the changes stay below the 100,000 or so that a mirror takes without a scan.
 const MAX_PENDING_WEIGHT: usize = 30_000;
@@ -41,7 +43,8 @@ impl SigningPointTimer {
         let interval_us = match self.pending_content {
             PendingContent::Nothing => 1_000_000,
             PendingContent::Events => 250_000,
-            PendingContent::ChannelBatches => CHANNEL_BATCH_SIGNING_POINT_INTERVAL_US,
+            PendingContent::ChannelBatches => trace::get_override(Parameter::SigningIntervalUs)
+                .unwrap_or(CHANNEL_BATCH_SIGNING_POINT_INTERVAL_US),
             PendingContent::Capture => 0,
         };
         self.signing_point_at_us.map_or(0, |signing_point_at_us| signing_point_at_us + interval_us)
@@ -52,7 +55,10 @@ impl SigningPointTimer {
     pub fn record_block(&mut self, now_us: u64, content: PendingContent, weight: usize) -> bool {
         self.pending_content = self.pending_content.max(content);
         self.pending_weight += weight;
-        let is_due = now_us >= self.get_due_time_us() || self.pending_weight >= MAX_PENDING_WEIGHT;
+        let is_due = now_us >= self.get_due_time_us()
+            || self.pending_weight
+                >= trace::get_override(Parameter::SigningWeight)
+                    .map_or(MAX_PENDING_WEIGHT, |it| it as usize);
         if is_due {
             *self = Self { signing_point_at_us: Some(now_us), ..Self::new() };
         }

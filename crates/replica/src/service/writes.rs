@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures_channel::oneshot;
+use zledger_flow_control::trace::{self, EventKind};
 use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
@@ -32,6 +33,8 @@ struct Records {
     has_earlier: bool,
     /// Whether a leader may have proposed one for this write.
     may_have_new: bool,
+    /// For the trace: when the submission was sent, when it was answered, and its height.
+    trace_values: [u64; 3],
 }
 
 impl<P: Ports> Service<P> {
@@ -59,6 +62,7 @@ impl<P: Ports> Service<P> {
         let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let start_us = self.ports.now().monotonic_us;
+        let trace_start_us = trace::read_time_us();
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
             let (positions, has_resends) = self
@@ -96,6 +100,14 @@ impl<P: Ports> Service<P> {
         {
             let latency_us = self.ports.now().monotonic_us - start_us;
             self.context.write_latencies_us.lock().push(latency_us);
+            if let [Request::Transfer(transfer)] = &requests[..] {
+                let [queued_us, answered_us, height] = records.trace_values;
+                trace::record_event(
+                    EventKind::Request,
+                    trace_start_us,
+                    [u128::from_be_bytes(transfer.id.0) as u64, queued_us, answered_us, height],
+                );
+            }
         }
         let result = result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
@@ -192,8 +204,12 @@ impl<P: Ports> Service<P> {
                 } else {
                     let (reply, receiver) = oneshot::channel();
                     submission.queued_at_us = Some(self.ports.now().monotonic_us);
+                    let queued_us = trace::read_time_us();
                     self.ports.send(ConsensusInput::Submit { submission, deadline_us, reply });
                     let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
+                    let height =
+                        result.as_ref().ok().and_then(|it| it.first()).map_or(0, |it| it.height);
+                    records.trace_values = [queued_us, trace::read_time_us(), height];
                     records.may_have_new |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
                     result
                 };

@@ -13,6 +13,7 @@ use crate::error::FailureLatch;
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, encode_header, strip_checksum,
 };
+use zledger_flow_control::trace::{self, Parameter};
 
 /// The buffer grows by chunks of this size, so an append never copies earlier data.
 const CHUNK_SIZE: usize = 64 << 10;
@@ -130,10 +131,11 @@ impl BlockFile {
     /// Prefetches the unit after the one that a read of `range` has entered. The rule has no state,
     /// so it serves any number of sequential readers, such as a backlog's sender and its executor.
     fn read_ahead(&self, range: Range<u64>) {
-        let [first, last] = [range.start, range.end].map(|offset| offset / READ_AHEAD_BYTES);
+        let size = trace::get_override(Parameter::ReadAheadBytes).unwrap_or(READ_AHEAD_BYTES);
+        let [first, last] = [range.start, range.end].map(|offset| offset / size);
         if first < last {
-            let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
-            self.file.prefetch_range(start..start + READ_AHEAD_BYTES);
+            let start = HEADER_SIZE + (last + 1) * size;
+            self.file.prefetch_range(start..start + size);
         }
     }
 

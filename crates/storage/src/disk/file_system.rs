@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
@@ -15,6 +15,7 @@ use super::nonblocking::{check_may_wait, is_nonblocking};
 use super::reclaimer::{Reclaimer, open_locked};
 use super::{Disk, File, validate_name};
 use crate::error::{create_read_error, is_read_error};
+use zledger_flow_control::trace::{self, EventKind, Parameter};
 
 /// A directory that this process holds an exclusive lock on, unless it is shared.
 #[derive(Debug)]
@@ -167,6 +168,7 @@ impl FileSystemDisk {
             path,
             file,
             bypasses_cache: false.into(),
+            dirty_bytes: 0.into(),
             direct: OnceLock::new(),
             failure_handler: self.failure_handler.clone(),
         }))
@@ -226,6 +228,7 @@ impl Disk for FileSystemDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        let _operation = TracedOperation::start(EventKind::Metadata, 0);
         let path = self.resolve_name(name)?;
         let result = self.reclaimer.unlink_file(&path, || fs::remove_file(&path));
         let result = self.record_change((Some(name), None), result);
@@ -233,6 +236,7 @@ impl Disk for FileSystemDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        let _operation = TracedOperation::start(EventKind::Metadata, 0);
         self.failure_handler.check_result("sync", &self.path, self.directory.sync_all())
     }
 
@@ -252,12 +256,50 @@ struct FileSystemFile {
     path: PathBuf,
     file: fs::File,
     bypasses_cache: AtomicBool,
+    /// For the trace: the bytes of `write_at` in the page cache since the last sync.
+    dirty_bytes: AtomicU64,
     /// Opened by the first write that bypasses the cache.
     direct: OnceLock<Option<DirectWriter>>,
     failure_handler: FailureHandler,
 }
 
+/// Records an operation of a thread other than the log's, from its creation until it is dropped.
+struct TracedOperation(EventKind, u64, u64);
+
+impl TracedOperation {
+    fn start(kind: EventKind, byte_count: u64) -> Self {
+        Self(kind, trace::read_time_us(), byte_count)
+    }
+}
+
+impl Drop for TracedOperation {
+    fn drop(&mut self) {
+        /// A shorter operation has not reached the device.
+        const MIN_DURATION_US: u64 = 120;
+        let Self(kind, start_us, byte_count) = *self;
+        if trace::read_time_us() >= start_us + MIN_DURATION_US && !trace::has_thread_name(&["log"])
+        {
+            trace::record_event(kind, start_us, [byte_count, 0, 0, 0]);
+        }
+    }
+}
+
 impl FileSystemFile {
+    fn write_chunk(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let result = match self.get_direct_writer() {
+            Some(direct) => {
+                let _operation =
+                    TracedOperation::start(EventKind::BackgroundWrite, data.len() as u64);
+                direct.write_at(&self.file, offset, data)
+            }
+            None => {
+                self.dirty_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+                self.file.write_all_at(data, offset)
+            }
+        };
+        self.failure_handler.check_result("write", &self.path, result)
+    }
+
     fn get_direct_writer(&self) -> Option<&DirectWriter> {
         let open = || self.direct.get_or_init(|| DirectWriter::open(&self.file)).as_ref();
         self.bypasses_cache.load(Ordering::Relaxed).then(open)?
@@ -277,6 +319,7 @@ impl File for FileSystemFile {
         if is_nonblocking() {
             return if self.read_cached(offset, buffer) { Ok(()) } else { check_may_wait() };
         }
+        let _operation = TracedOperation::start(EventKind::Read, buffer.len() as u64);
         self.file
             .read_exact_at(buffer, offset)
             .map_err(classify_read_error)
@@ -284,11 +327,17 @@ impl File for FileSystemFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let result = match self.get_direct_writer() {
-            Some(direct) => direct.write_at(&self.file, offset, data),
-            None => self.file.write_all_at(data, offset),
-        };
-        self.failure_handler.check_result("write", &self.path, result)
+        let chunk_bytes = trace::get_override(Parameter::BackgroundChunkBytes)
+            .filter(|_| trace::has_thread_name(&["maintenance", "mirror", "preallocation"]));
+        let Some(chunk_bytes) = chunk_bytes else { return self.write_chunk(offset, data) };
+        for (index, chunk) in (0..).zip(data.chunks(chunk_bytes as usize)) {
+            self.write_chunk(offset + index * chunk_bytes, chunk)?;
+            if self.dirty_bytes.load(Ordering::Relaxed) >= chunk_bytes {
+                self.sync()?;
+                std::thread::sleep(std::time::Duration::from_millis(2));
+            }
+        }
+        Ok(())
     }
 
     fn write_buffered_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -306,11 +355,20 @@ impl File for FileSystemFile {
 
     fn prefetch_range(&self, range: std::ops::Range<u64>) {
         if let size @ Some(_) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+            trace::record_event(
+                EventKind::Read,
+                trace::read_time_us(),
+                [range.end - range.start, 0, 0, 0],
+            );
             _ = rustix::fs::fadvise(&self.file, range.start, size, rustix::fs::Advice::WillNeed);
         }
     }
 
     fn sync(&self) -> io::Result<()> {
+        let _operation = TracedOperation::start(
+            EventKind::BackgroundWrite,
+            self.dirty_bytes.swap(0, Ordering::Relaxed),
+        );
         self.failure_handler.check_result("sync", &self.path, self.file.sync_data())
     }
 
@@ -324,10 +382,12 @@ impl File for FileSystemFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        let _operation = TracedOperation::start(EventKind::Metadata, 0);
         self.failure_handler.check_result("resize", &self.path, self.file.set_len(length))
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
+        let _operation = TracedOperation::start(EventKind::Metadata, 0);
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.set_length(length),
             result => self.failure_handler.check_result(
@@ -341,6 +401,7 @@ impl File for FileSystemFile {
     fn deallocate(&self, range: std::ops::Range<u64>) -> io::Result<()> {
         use rustix::fs::FallocateFlags;
 
+        let _operation = TracedOperation::start(EventKind::Metadata, 0);
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start) {
             Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),

@@ -5,6 +5,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
+use zledger_flow_control::trace::{self, EventKind, Parameter};
 
 use super::LogReader;
 use super::layout::{Layout, Span};
@@ -163,7 +164,9 @@ impl Batch {
             self.write_with_copy(batch_bytes)?;
             self.publish_entries();
         } else {
+            let start_us = trace::read_time_us();
             self.seal_segment()?;
+            trace::record_event(EventKind::SegmentChange, start_us, [0; 4]);
         }
         self.tail.bytes.shrink_to(RETAINED_BUFFER_BYTES);
         self.is_dirty = false;
@@ -174,7 +177,10 @@ impl Batch {
         let is_small = batch_bytes <= MAX_BUFFERED_BATCH_BYTES;
         let mode = if is_small { WriteMode::Buffered } else { WriteMode::Direct };
         self.stream_writer.write_tail(&self.segment, &self.tail, mode)?;
-        if batch_bytes > self.max_copy_bytes || !self.slots.can_hold(&self.tail) {
+        let max_copy_bytes =
+            trace::get_override(Parameter::CopyBytes).unwrap_or(self.max_copy_bytes);
+        if batch_bytes > max_copy_bytes || !self.slots.can_hold(&self.tail) {
+            trace::record_event(EventKind::SecondSync, 0, [0; 4]);
             self.segment.file.sync()?;
             self.tail.mark_durable();
         }
@@ -218,7 +224,7 @@ impl Batch {
             &next_segment,
             next_segment.min_length,
             &self.tail,
-            self.max_copy_bytes,
+            trace::get_override(Parameter::SlotBytes).unwrap_or(self.max_copy_bytes),
         )?;
         self.segment.file.sync()?;
         next_segment.file.sync()?;
