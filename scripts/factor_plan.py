@@ -3,7 +3,7 @@
 from os import SCHED_IDLE as IDLE
 from os import SCHED_OTHER as NORMAL
 
-PLAN_NAME = "1"
+PLAN_NAME = "2"
 TRANSFER_COUNT = 7_500_000
 ALL, LOWER, UPPER = range(32), range(16), range(16, 32)
 
@@ -33,10 +33,11 @@ FACTORS = {
     "extra": {"0": {}, "1": {"extra_follower_count": 1}},
     "ahead": {"256k": {}, "64k": {"read_ahead_bytes": 64 << 10}},
     "io": {"no": {}, "idle": {"idle_io": 1}},
-    "scrub": {"on": {}, "off": {"scrub_paused": 1}},
+    "byte": {"0": {}, "60": {"byte_percent": 60}},
     "filesync": {"on": {}, "off": {"file_sync_paused": 1}},
 }
 # The factors of the baseline and the outage, and those that the drain lacks.
-OUTAGE_FACTORS = (["layout", "overlap", "extra", "io", "scrub", "filesync"], [])
+OUTAGE_FACTORS = (["layout", "overlap", "extra", "io", "filesync"], [])
 CACHED = {"environment": {"ZLEDGER_KEEP_CACHE": "1"}}
-RUNS = [{}, CACHED, {}, {}]
+LARGE = {"environment": {"ZLEDGER_SEGMENT_MIB": "256"}}
+RUNS = [{}, LARGE, LARGE, {}]
