@@ -16,28 +16,21 @@ def create_layout(commit, http, load, bench, bulk, policy, leader=None) -> dict:
 LAYOUTS = {
     "main": create_layout(LOWER, ALL, ALL, ALL, UPPER, NORMAL),
     "split": create_layout(LOWER, LOWER, LOWER, UPPER, UPPER, NORMAL),
-    "mainidle": create_layout(LOWER, ALL, ALL, ALL, UPPER, IDLE),
-    "freeidle": create_layout(ALL, ALL, ALL, ALL, ALL, IDLE),
     "split20": create_layout(range(20), range(20), range(20), range(20, 32), range(20, 32), NORMAL),
-    "own": create_layout(range(7, 22), range(7, 22), range(3, 7), range(22, 32), range(12, 32), IDLE, range(3)),
+    "idle20": create_layout(range(20), range(20), range(20), range(20, 32), range(8, 32), IDLE),
 }
-FIXED = {"rate": 1_700_000}
+FIXED = {"rate": 1_650_000, "quota_us": 5000, "slot_bytes": 120 << 10, "copy_bytes": 24 << 10}
 FACTORS = {
     "layout": {name: {"layout": name} for name in LAYOUTS},
-    "skip": {"no": {}, "1.8ms": {"late_request_us": 1800, "quota_us": 5000},
-             "always": {"late_request_us": 0, "quota_us": 5000}},
-    "overlap": {"no": {}, "yes": {"overlap": 1}},
-    "spare": {"10": {}, "st9": {"staggered_fanout": 1, "fanout_delay_us": 9000},
-              "st4": {"staggered_fanout": 1, "fanout_delay_us": 4500}},
-    "late": {"2.5": {}, "1.5": {"late_percent": 150}, "6": {"late_percent": 600}},
+    "write": {"twosyncs": {}, "copy": {"copy_bytes": 110 << 10},
+              "buffered": {"copy_bytes": 110 << 10, "buffered_bytes": 110 << 10}},
+    "skip": {"no": {}, "always": {"late_request_us": 0, "quota_us": 8000}},
     "extra": {"0": {}, "1": {"extra_follower_count": 1}},
-    "ahead": {"256k": {}, "64k": {"read_ahead_bytes": 64 << 10}},
-    "io": {"no": {}, "idle": {"idle_io": 1}},
     "byte": {"0": {}, "60": {"byte_percent": 60}},
-    "filesync": {"on": {}, "off": {"file_sync_paused": 1}},
+    "spare": {"10": {}, "st18": {"staggered_fanout": 1, "fanout_delay_us": 18000}},
 }
 # The factors of the baseline and the outage, and those that the drain lacks.
-OUTAGE_FACTORS = (["layout", "overlap", "extra", "io", "filesync"], [])
+OUTAGE_FACTORS = (["layout"], [])
 CACHED = {"environment": {"ZLEDGER_KEEP_CACHE": "1"}}
-LARGE = {"environment": {"ZLEDGER_SEGMENT_MIB": "256"}}
-RUNS = [{}, LARGE, LARGE, {}]
+LARGE = {"environment": {"ZLEDGER_KEEP_CACHE": "1", "ZLEDGER_SEGMENT_MIB": "256"}}
+RUNS = [CACHED, LARGE, CACHED, LARGE]

@@ -28,9 +28,9 @@ from measure_latency import get_duration_us
 
 PARAMETERS = stages.PARAMETERS + (
     "late_request_us overlap staggered_fanout late_percent extra_follower_count background_rate "
-    "byte_percent"
+    "byte_percent buffered_bytes"
 ).split() + [f"x{index}" for index in range(1, 11)]
-SLICE_SECONDS, TRANSITION_US, TIMEOUT_SECONDS = 0.15, 25_000, 185
+SLICE_SECONDS, TRANSITION_US, TIMEOUT_SECONDS = 0.2, 35_000, 185
 IS_SMOKE_TEST = "--smoke-test" in sys.argv
 ROOT = Path("/var/tmp/lab" if IS_SMOKE_TEST else "/var/tmp")
 STEPS = ("baseline", "outage", "drain")

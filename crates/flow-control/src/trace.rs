@@ -57,6 +57,7 @@ pub enum Parameter {
     ExtraFollowerCount,
     BackgroundRate,
     BytePercent,
+    BufferedBytes,
 }
 
 type Event = [u64; 7];

@@ -174,7 +174,8 @@ impl Batch {
     }
 
     fn write_with_copy(&mut self, batch_bytes: u64) -> io::Result<()> {
-        let is_small = batch_bytes <= MAX_BUFFERED_BATCH_BYTES;
+        let is_small = batch_bytes
+            <= trace::get_override(Parameter::BufferedBytes).unwrap_or(MAX_BUFFERED_BATCH_BYTES);
         let mode = if is_small { WriteMode::Buffered } else { WriteMode::Direct };
         self.stream_writer.write_tail(&self.segment, &self.tail, mode)?;
         let max_copy_bytes =
