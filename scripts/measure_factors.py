@@ -28,7 +28,7 @@ from measure_latency import get_duration_us
 
 PARAMETERS = stages.PARAMETERS + (
     "late_request_us overlap staggered_fanout late_percent extra_follower_count background_rate "
-    "byte_percent buffered_bytes"
+    "byte_percent buffered_bytes gain slow_percent decrease_percent initial_rate"
 ).split() + [f"x{index}" for index in range(1, 11)]
 SLICE_SECONDS, TRANSITION_US, TIMEOUT_SECONDS = 0.2, 35_000, 185
 IS_SMOKE_TEST = "--smoke-test" in sys.argv
@@ -135,7 +135,7 @@ def describe_usage(first: tuple, last: tuple) -> str:
         cores[name] += (time_ns - first[1].get(thread_id, ("", 0))[1]) / 1e9 / seconds
     reads, read_sectors, writes, sectors, flushes = ((b - a) / seconds for a, b in zip(first[2], last[2]))
     text = " ".join(f"{name}{count:.1f}" for name, count in cores.most_common(11) if count > 0.25)
-    return (f"{seconds:.1f}s cores{cores.total():.0f} {text} rd{reads:.0f}/{read_sectors / 2000:.0f}MB "
+    return (f"{seconds:.1f}s steal{(last[3] - first[3]) / seconds:.1f} cores{cores.total():.0f} {text} rd{reads:.0f}/{read_sectors / 2000:.0f}MB "
             f"wr{writes / 1000:.0f}k/{sectors / 2000:.0f}MB fl{flushes / 1000:.0f}k")
 
 
@@ -166,7 +166,7 @@ def run_benchmark(run: dict, directory: Path) -> tuple[list, dict, str]:
             new_step = (directory / "step").read_text() or step
             if new_step != step:
                 threads.refresh()
-                previous, reading = reading, (now, threads.read_cpu_ns(), read_disk_counters())
+                previous, reading = reading, (now, threads.read_cpu_ns(), read_disk_counters(), read_steal_seconds())
                 if step in STEPS:
                     usages[step] = describe_usage(previous, reading)
                 step, slice_end_time, queues = new_step, 0.0, {}
@@ -235,6 +235,30 @@ def select_events(events: list, part: dict) -> list:
     return events[first:last]
 
 
+def print_ratios(analysis: stages.Analysis, slices: list) -> None:
+    """Prints each region's baseline p99, and its ratios in the outage, the drain and the drain's worst 5 s."""
+    periods = {step: [it for it in slices if it["step"] == step] for step in STEPS}
+    if not all(periods.values()):
+        return
+    periods = {step: (parts[0]["start_us"], parts[-1]["end_us"]) for step, parts in periods.items()}
+    start_us, end_us = periods["drain"]
+    texts = []
+    for region in range(3):
+        clients = [it for it in analysis.clients if it[4] == region]
+
+        def get_p99(first_us: int, last_us: int) -> float:
+            return get_quantile(sorted(map(get_duration_us, select_events(clients, {"start_us": first_us, "end_us": last_us}))), 0.99)
+
+        baseline, outage, drain = (get_p99(*periods[step]) for step in STEPS)
+        worst = max((get_p99(it, it + 5_000_000) for it in range(start_us, end_us - 4_000_000, 1_000_000)), default=0)
+        texts.append(f"{baseline / 1000:.1f}ms {outage / baseline:.2f} {drain / baseline:.2f} {worst / baseline:.2f}")
+    print("baseline, outage, drain, worst 5 s:", " | ".join(texts))
+
+
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / 100
+
+
 def measure_run(run_number: int, store: Path) -> None:
     directory = Path(tempfile.mkdtemp(prefix="latency-", dir=ROOT))
     try:
@@ -243,6 +267,7 @@ def measure_run(run_number: int, store: Path) -> None:
         analysis = stages.Analysis(directory)
     finally:
         shutil.rmtree(directory, ignore_errors=True)
+    print_ratios(analysis, slices)
     rounds, syncs = (sorted(analysis.list_events(it)) for it in (stages.ROUND, stages.LOG_SYNC))
     changes = analysis.list_events(stages.SEGMENT_CHANGE)
     near_change = stages.Intervals([(it[1] - 3000, it[2] + 2000, 1) for it in changes])

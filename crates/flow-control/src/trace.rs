@@ -58,6 +58,10 @@ pub enum Parameter {
     BackgroundRate,
     BytePercent,
     BufferedBytes,
+    Gain,
+    SlowPercent,
+    DecreasePercent,
+    InitialRate,
 }
 
 type Event = [u64; 7];

@@ -207,10 +207,12 @@ impl Pacer {
     }
 
     fn set_rate(&mut self, rate: f64) {
+        let initial_rate =
+            trace::get_override(Parameter::InitialRate).map_or(INITIAL_RATE, |it| it as f64);
         let max_rate = match (self.is_draining(), self.now_us < self.limiting_until_us) {
             (true, true) => MAX_RATE,
-            (true, false) => self.rate.max(INITIAL_RATE),
-            (false, _) => INITIAL_RATE,
+            (true, false) => self.rate.max(initial_rate),
+            (false, _) => initial_rate,
         };
         self.rate = trace::get_override(Parameter::Rate)
             .map_or(rate.min(max_rate).max(self.get_floor()), |it| it as f64);
@@ -220,12 +222,17 @@ impl Pacer {
     fn adjust_rate(&mut self, latency_us: u64) {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
-        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let step = (trace::get_override(Parameter::Gain).map_or(GAIN_PER_SECOND, |it| it as f64)
+            / self.request_rate)
+            .min(MAX_DECREASE);
         let threshold_us = normal_p99_us as f64 * compute_slow_ratio(self.rate);
         if self.is_draining() && latency_us as f64 > threshold_us {
             if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
                 self.decrease_start_us = self.now_us;
-                self.decrease_min_rate = self.rate / MAX_DECREASE.exp();
+                self.decrease_min_rate = self.rate
+                    / trace::get_override(Parameter::DecreasePercent)
+                        .map_or(MAX_DECREASE, |it| it as f64 / 100.0)
+                        .exp();
             }
             self.set_rate((self.rate / step.exp()).max(self.decrease_min_rate.min(self.rate)));
         } else {
@@ -255,6 +262,10 @@ impl Pacer {
 
 /// Returns the multiple of the normal p99 above which a request is slow at `rate`.
 fn compute_slow_ratio(rate: f64) -> f64 {
+    if let Some(percent) = trace::get_override(Parameter::SlowPercent) {
+        let max_ratio = percent as f64 / 100.0;
+        return max_ratio - (rate / MAX_RATE).min(1.0) * (max_ratio - MIN_SLOW_RATIO);
+    }
     let fraction = ((rate / LOW_RATE).ln() / (MAX_RATE / LOW_RATE).ln()).clamp(0.0, 1.0);
     MAX_SLOW_RATIO - fraction * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
 }
