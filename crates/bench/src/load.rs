@@ -38,7 +38,8 @@ pub struct LoadGenerator {
 }
 
 impl LoadGenerator {
-    pub fn start(context: &Arc<Context>) -> Result<Self> {
+    /// `is_host_shared` says that the replicas run on this host, and divide its cores.
+    pub fn start(context: &Arc<Context>, is_host_shared: bool) -> Result<Self> {
         let region_count = context.layout.get_region_count();
         let max_count = (count_cores() / (3 * region_count)).clamp(1, MAX_SHARDS_PER_REGION);
         let loads = context.scenario.list_loads()?;
@@ -55,8 +56,15 @@ impl LoadGenerator {
             generator.loads.push(sender);
             for (role, count) in shard_counts {
                 for index in 0..count {
-                    let recording =
-                        start_shard(context, region, role, index, count, receiver.clone())?;
+                    let recording = start_shard(
+                        context,
+                        region,
+                        role,
+                        index,
+                        count,
+                        receiver.clone(),
+                        is_host_shared,
+                    )?;
                     generator.shards.push((region, recording));
                 }
             }

@@ -184,7 +184,9 @@ impl Runner {
         if let Some(age) = self.context.scenario.age.clone() {
             self.age_ledger(&age).await?;
         }
-        self.load = Some(LoadGenerator::start(&self.context)?);
+        let Scenario { regions, replica_count, .. } = &self.context.scenario;
+        let is_host_shared = self.controller.is_some() && (regions.len() > 1 || *replica_count > 1);
+        self.load = Some(LoadGenerator::start(&self.context, is_host_shared)?);
         // The record of a run whose steps failed is still worth checking.
         if let Err(error) = self.perform_steps().await {
             self.record.errors.push(format!("{error:#}"));

@@ -63,10 +63,10 @@ pub struct ServerConfig {
     /// Whether the leader trades CPU and syncs for a lower latency under light load.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overlap_rounds: bool,
-    /// Whether other replicas use this host's cores and disk. Bulk threads then keep to half of the
-    /// cores, the WAN transport yields to them, and the log reserves space during an outage. That
-    /// lowers a drain's p99 on a shared host, and gains nothing on a dedicated one. See
-    /// `journal/replay-pacing.md`.
+    /// Whether other replicas use this host's cores and disk. Each thread then keeps to a
+    /// [`CoreSet`](crate::CoreSet), the WAN transport yields to bulk threads, and the log reserves
+    /// space during an outage. That lowers a drain's p99 on a shared host, and gains nothing on a
+    /// dedicated one. See `journal/replay-pacing.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared_host: bool,
     /// The work between snapshots, in units of one transfer, if not the replica's default. A lower

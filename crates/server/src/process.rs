@@ -280,6 +280,7 @@ fn create_runtime(config: &ServerConfig) -> io::Result<Runtime> {
         .worker_threads(config.get_worker_threads())
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_name("network")
+        .on_thread_start(|| crate::scheduling::ThreadClass::Foreground.enter())
         .enable_all()
         .build()
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use zledger_config::CoreSet;
 
 use super::finality::FinalityProbe;
 use super::pacer::Pacer;
@@ -50,6 +51,7 @@ pub fn start_shard(
     index: usize,
     shard_count: usize,
     loads: watch::Receiver<Load>,
+    is_host_shared: bool,
 ) -> Result<oneshot::Receiver<Result<Recording>>> {
     let shard = Arc::new(Shard {
         session: Session::new(context, region, Traffic::Live)?,
@@ -65,6 +67,10 @@ pub fn start_shard(
     let name = format!("{prefix}-{}-{index}", context.get_region_name(region));
     let (sender, receiver) = oneshot::channel();
     thread::Builder::new().name(name).spawn(move || {
+        // A real client does not wait behind the replicas' bulk threads. A failure only costs latency.
+        if is_host_shared && role == ShardRole::Live {
+            _ = CoreSet::Foreground.confine_thread();
+        }
         // A closed receiver means that the run was cancelled.
         let _ = sender.send(runtime.block_on(shard.run(pacer)));
     })?;

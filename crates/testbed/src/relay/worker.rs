@@ -54,7 +54,11 @@ impl WorkerHandle {
             mapping_tokens: HashMap::new(),
             directions: shapers.map(|shaper| Direction { shaper, in_flight: VecDeque::new() }),
         };
-        let thread = thread::Builder::new().name(name).spawn(|| worker.run())?;
+        let thread = thread::Builder::new().name(name).spawn(|| {
+            // A real WAN takes no core from a local transfer. A failure only costs latency.
+            _ = zledger_config::CoreSet::Bulk.confine_thread();
+            worker.run()
+        })?;
         Ok(Self { waker, thread: Some(thread) })
     }
 }
