@@ -4,6 +4,10 @@
 //! submissions first, then large ones, control commands, and the deliveries that the pacer allows.
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
+//!
+//! A request waits for the end of one round and then for its own. On a fast disk, a round with a
+//! delivery batch takes a second sync, so the next one takes no deliveries if requests are waiting.
+//! See `journal/replay-pacing.md`.
 
 mod drain_clock;
 mod head_secret;
@@ -130,6 +134,8 @@ pub(super) struct Batcher {
     time: Option<RoundTime>,
     controls: Queue<Command>,
     deliveries: Queue<Delivery>,
+    /// Whether the previous round had a delivery batch.
+    had_delivery_batch: bool,
     /// The deliveries that wait for a deadline to become decidable, in order.
     deferred_deliveries: Vec<Delivery>,
     deferred_sources: BTreeSet<RegionId>,
@@ -154,6 +160,7 @@ impl Batcher {
             time: Some(RoundTime::default()),
             controls: Queue::new(),
             deliveries: Queue::new(),
+            had_delivery_batch: false,
             deferred_deliveries: Vec::new(),
             deferred_sources: BTreeSet::new(),
             unexecuted: VecDeque::new(),
@@ -328,9 +335,12 @@ impl Batcher {
         let has_alarm = (self.controls.items.iter())
             .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
         let mut commands = self.controls.take(control_weight);
-        let deliveries = self.take_deliveries();
+        let skips_deliveries =
+            self.had_delivery_batch && !small.is_empty() && self.pacer.is_alternating();
+        let deliveries = if skips_deliveries { Vec::new() } else { self.take_deliveries() };
         let has_delivery_batch =
             deliveries.iter().map(|delivery| delivery.weight).sum::<usize>() > MAX_SMALL_WEIGHT;
+        self.had_delivery_batch = has_delivery_batch;
         let is_split = !small.is_empty() && (has_delivery_batch || !large.is_empty());
         let last = usize::from(is_split);
         let last_height = height + last as u64;

@@ -3,7 +3,7 @@
 //! A round takes a quota of deliveries behind its local block. The quota starts high. Each slow
 //! local request lowers it by a factor, and every request raises it by a far smaller one, so it
 //! settles where [`SLOW_SHARE`] more requests are slow than without a drain. A request is slow
-//! between 1.4 and 1.8 times the normal p99: the lower the rate, the higher the threshold. Regions
+//! between 1.6 and 1.8 times the normal p99: the lower the rate, the higher the threshold. Regions
 //! that share a host therefore settle at similar rates.
 //!
 //! The floor is over twice the rate at which new deliveries become due, so a backlog always
@@ -21,17 +21,21 @@ use self::normal_latency::NormalLatency;
 
 /// The floor without arrivals. Rates are in holds and outcomes per second.
 const MIN_RATE: f64 = 50_000.0;
-const INITIAL_RATE: f64 = 2_000_000.0;
+const INITIAL_RATE: f64 = 1_600_000.0;
+/// The first rate of a leader that may have been elected during a drain.
+const LOW_RATE: f64 = 300_000.0;
 const MAX_RATE: f64 = 5_000_000.0;
 /// A round's quota is this much time at the rate, so longer rounds deliver less per second.
 const QUOTA_SECONDS: f64 = 0.0025;
+/// Up to this normal p99, every second round takes two quotas. A slower disk copies a delivery batch
+/// instead of syncing twice, so larger ones would gain nothing.
+const MAX_ALTERNATING_P99_US: u64 = 15_000;
 /// Bounds the quota at any floor, which keeps a block below 2^17 events.
 const MAX_QUOTA: u64 = 1 << 16;
-/// The threshold of a slow request, as a multiple of the normal p99, at [`LOW_RATE`] and below.
+/// The threshold of a slow request, as a multiple of the normal p99, at a rate of 0.
 const MAX_SLOW_RATIO: f64 = 1.8;
-const LOW_RATE: f64 = 300_000.0;
 /// The same at [`MAX_RATE`].
-const MIN_SLOW_RATIO: f64 = 1.4;
+const MIN_SLOW_RATIO: f64 = 1.6;
 /// The share of requests that a drain may make slow. A p99 allows 1%.
 const SLOW_SHARE: f64 = 0.007;
 /// The decrease of the rate's logarithm per second while every request is slow.
@@ -152,15 +156,25 @@ impl Pacer {
         if now_us >= self.period.start_us + PERIOD_US {
             self.close_period();
         }
+        let round_count = if self.is_alternating() { 2.0 } else { 1.0 };
         let refill = |rate: f64, seconds: f64| {
             let mut tokens = self.tokens;
-            tokens.refill(now_us, rate as u64, ((rate * seconds) as u64).min(MAX_QUOTA));
+            tokens.refill(
+                now_us,
+                rate as u64,
+                ((rate * seconds * round_count) as u64).min(MAX_QUOTA),
+            );
             tokens
         };
         // The floor holds even if there is only one round per period. Idle time is not saved up.
         let floor_seconds = if self.had_backlog { period_seconds } else { 0.0 };
         self.tokens = refill(self.rate, QUOTA_SECONDS).max(refill(self.get_floor(), floor_seconds));
         self.had_backlog = has_backlog;
+    }
+
+    /// Returns whether a round with local requests must not follow a delivery batch with another.
+    pub fn is_alternating(&self) -> bool {
+        self.normal.get_p99_us().is_some_and(|p99_us| p99_us <= MAX_ALTERNATING_P99_US)
     }
 
     /// Returns the holds and outcomes per second that may be proposed.
@@ -251,8 +265,7 @@ impl Pacer {
 
 /// Returns the multiple of the normal p99 above which a request is slow at `rate`.
 fn compute_slow_ratio(rate: f64) -> f64 {
-    let fraction = ((rate / LOW_RATE).ln() / (MAX_RATE / LOW_RATE).ln()).clamp(0.0, 1.0);
-    MAX_SLOW_RATIO - fraction * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
+    MAX_SLOW_RATIO - (rate / MAX_RATE).min(1.0) * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
 }
 
 #[cfg(test)]

@@ -139,6 +139,44 @@ fn round_of_large_holds_fits_a_frame_between_replicas() {
     assert_eq!(taken_count, delivery_count);
 }
 
+/// Returns which of six rounds take deliveries from a backlog.
+fn list_delivering_rounds(normal_p99_us: u64, has_requests: bool) -> [bool; 6] {
+    let get_account = |region| AccountId::new(RegionId(region), BankId(1), 1).unwrap();
+    let transfer = Transfer {
+        id: TransferId([1; 16]),
+        debit_account: get_account(1),
+        credit_account: get_account(0),
+        amount: Amount::new(1).unwrap(),
+        currency: "JPY".parse().unwrap(),
+        reference: None,
+        deadline_ms: None,
+    };
+    let holds = HoldBatch { transfers: vec![transfer; 256], ..Default::default() };
+    let command = Command::DeliverHolds(RegionId(1), holds);
+    let mut batcher = Batcher { pacer: Pacer::new(0, Some(normal_p99_us)), ..create_batcher() };
+    (0..100).for_each(|_| push_command(&mut batcher, &command));
+    let mut height = LAST_HEIGHT;
+    [1, 2, 3, 4, 5, 6].map(|id: u8| {
+        let now = Now { monotonic_us: u64::from(id) * 2_000, ..NOW };
+        batcher.advance_time(now, height);
+        if has_requests {
+            let submission = Submission::new(height, create_requests(id..id + 1));
+            batcher.push_submission((0, id.into()), submission, now).unwrap();
+        }
+        let round = batcher.build_round(height + 1, now);
+        assert_eq!(round.responses.len(), usize::from(has_requests));
+        height += round.blocks.len() as u64;
+        !round.deliveries.is_empty()
+    })
+}
+
+#[test]
+fn delivery_batches_alternate_with_requests_only_on_a_fast_disk() {
+    assert_eq!(list_delivering_rounds(5_000, true), [true, false, true, false, true, false]);
+    assert_eq!(list_delivering_rounds(5_000, false), [true; 6]);
+    assert_eq!(list_delivering_rounds(50_000, true), [true; 6]);
+}
+
 #[test]
 fn undecidable_deadline_delays_only_the_deliveries_of_its_source() {
     let create_command = |(source, first_sequence, deadline_ms)| {

@@ -56,6 +56,7 @@ struct Region {
     queued_us: Vec<u64>,
     committing_us: Vec<u64>,
     round_end_us: u64,
+    had_deliveries: bool,
     /// The end time and latency of each request.
     latencies_us: Vec<(u64, u64)>,
     drained_at_us: u64,
@@ -79,6 +80,7 @@ impl Plant {
             queued_us: Vec::new(),
             committing_us: Vec::new(),
             round_end_us: 0,
+            had_deliveries: false,
             latencies_us: Vec::new(),
             drained_at_us: 0,
         }));
@@ -152,10 +154,13 @@ impl Region {
         let available_weight = if now_us >= BASELINE_US { self.backlog_weight } else { 0 };
         self.pacer.advance_time(now_us, available_weight > 0);
         let mut weight = 0;
-        while weight < available_weight && self.pacer.try_spend(BATCH_WEIGHT) {
+        let is_skipped =
+            self.had_deliveries && !self.committing_us.is_empty() && self.pacer.is_alternating();
+        while !is_skipped && weight < available_weight && self.pacer.try_spend(BATCH_WEIGHT) {
             weight += BATCH_WEIGHT;
             self.drained_at_us = now_us;
         }
+        self.had_deliveries = weight > 0;
         self.backlog_weight = self.backlog_weight.saturating_sub(weight);
         weight
     }

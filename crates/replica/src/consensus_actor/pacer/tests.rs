@@ -145,15 +145,15 @@ fn rate_does_not_grow_while_something_else_limits_the_replay() {
     // Without a normal latency, the rate would stay at the floor in any case.
     let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
     leader.measure_drain(|_, _| 0);
-    assert_eq!(leader.pacer.get_rate(), 2_000_000);
+    assert_eq!(leader.pacer.get_rate(), 1_600_000);
 }
 
 #[test]
 fn rate_returns_to_its_initial_value_after_a_replay() {
     let mut leader = Leader::create_with_normal_latency();
-    assert!(leader.measure_drain(|_, _| 0) > 2 * INITIAL_RATE as u64);
+    assert!(leader.measure_drain(|_, _| 0) > 4_000_000);
     leader.run_for(70, false, |_, _| 0);
-    assert_eq!(leader.pacer.get_rate(), 2_000_000);
+    assert_eq!(leader.pacer.get_rate(), 1_600_000);
 }
 
 #[test]
@@ -161,13 +161,13 @@ fn rare_slow_requests_do_not_limit_the_rate() {
     let delivered = Leader::create_with_normal_latency().measure_drain(|_, now_us| {
         if now_us.is_multiple_of(250 * REQUEST_INTERVAL_US) { 50_000 } else { 0 }
     });
-    assert!(delivered > 2 * INITIAL_RATE as u64, "{delivered}");
+    assert!(delivered > 4_000_000, "{delivered}");
 }
 
 #[test]
 fn region_without_requests_is_not_kept_at_the_floor() {
     let delivered = Leader { has_requests: false, ..Leader::new() }.measure_drain(|_, _| 0);
-    assert!(delivered > 2 * INITIAL_RATE as u64, "{delivered}");
+    assert!(delivered > 4_000_000, "{delivered}");
 }
 
 /// Above a rate, one request in `interval` takes over three times the normal p99.
@@ -193,11 +193,11 @@ fn latencies_of_a_long_replay_are_not_learned_as_normal() {
 }
 
 #[test]
-fn first_slice_after_an_idle_time_is_one_quota() {
+fn first_slice_after_an_idle_time_is_the_quota_of_two_rounds() {
     let mut leader = Leader::create_with_normal_latency();
     leader.pacer.advance_time(leader.now_us + PERIOD_US - 1, true);
     let weight = std::iter::from_fn(|| leader.pacer.try_spend(1).then_some(())).count();
-    assert_eq!(weight, 5_001);
+    assert_eq!(weight, 8_001);
 }
 
 #[test]
