@@ -69,7 +69,12 @@ pub struct LogOptions {
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { initial_segment_bytes: 4 << 20, max_segment_bytes: 32 << 20, max_open_segments: 128 }
+        let mib = std::env::var("LAB_SEGMENT_MIB").map_or(32, |it| it.parse().unwrap());
+        Self {
+            initial_segment_bytes: 4 << 20,
+            max_segment_bytes: mib << 20,
+            max_open_segments: 128,
+        }
     }
 }
 

@@ -13,6 +13,7 @@
 mod normal_latency;
 
 use std::f64::consts::LN_2;
+use std::sync::LazyLock;
 
 use zledger_flow_control::TokenBucket;
 use zledger_geo::DrainDemand;
@@ -54,6 +55,14 @@ const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 16_000_000;
 /// The time constants of the average rates of arrivals and of local requests.
 const ARRIVAL_SECONDS: f64 = 5.0;
 const REQUEST_SECONDS: f64 = 1.0;
+
+static RATIO_OFFSET: LazyLock<f64> = LazyLock::new(|| read_variable("PACER_RATIO_OFFSET", 0.0));
+static GAIN: LazyLock<f64> = LazyLock::new(|| read_variable("PACER_GAIN", GAIN_PER_SECOND));
+static DECREASE: LazyLock<f64> = LazyLock::new(|| read_variable("PACER_DECREASE", MAX_DECREASE));
+
+fn read_variable(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -230,12 +239,12 @@ impl Pacer {
     fn adjust_rate(&mut self, latency_us: u64) {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
-        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let step = (*GAIN / self.request_rate).min(MAX_DECREASE);
         let threshold_us = normal_p99_us as f64 * compute_slow_ratio(self.rate);
         if self.is_draining() && latency_us as f64 > threshold_us {
             if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
                 self.decrease_start_us = self.now_us;
-                self.decrease_min_rate = self.rate / MAX_DECREASE.exp();
+                self.decrease_min_rate = self.rate / DECREASE.exp();
             }
             self.set_rate((self.rate / step.exp()).max(self.decrease_min_rate.min(self.rate)));
         } else {
@@ -265,7 +274,7 @@ impl Pacer {
 
 /// Returns the multiple of the normal p99 above which a request is slow at `rate`.
 fn compute_slow_ratio(rate: f64) -> f64 {
-    MAX_SLOW_RATIO - (rate / MAX_RATE).min(1.0) * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
+    *RATIO_OFFSET + MAX_SLOW_RATIO - (rate / MAX_RATE).min(1.0) * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
 }
 
 #[cfg(test)]
