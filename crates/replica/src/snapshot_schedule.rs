@@ -16,7 +16,7 @@ const BURST_STAGGER_US: u64 = 1_000_000;
 /// An idle replica takes a snapshot after this fraction of the interval.
 const IDLE_INTERVAL_DIVISOR: u64 = 8;
 /// During a burst, a snapshot waits for this multiple of the interval and half the account count.
-const BURST_DELAY_FACTOR: u64 = 2;
+const BURST_DELAY_FACTOR: u64 = 6;
 
 /// Returns whether to write a new base instead of a delta of `row_count` accounts. An idle replica
 /// does so sooner, so that its deltas under load are small.
