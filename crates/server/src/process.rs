@@ -298,7 +298,8 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
     // A change of segment stalls a shared device for milliseconds. See `journal/drain-latency.md`.
     let mut log = defaults.log;
     if config.shared_host {
-        log.max_segment_bytes = 256 << 20;
+        log.max_segment_bytes =
+            std::env::var("LAB_SEGMENT_MIB").map_or(256, |it| it.parse().unwrap()) << 20;
     }
     Settings {
         log,

@@ -14,6 +14,7 @@
 mod normal_latency;
 
 use std::f64::consts::LN_2;
+use std::sync::LazyLock;
 
 use zledger_flow_control::TokenBucket;
 use zledger_geo::DrainDemand;
@@ -63,6 +64,17 @@ const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 16_000_000;
 /// The time constants of the average rates of arrivals and of local requests.
 const ARRIVAL_SECONDS: f64 = 5.0;
 const REQUEST_SECONDS: f64 = 1.0;
+
+static RATIO_OFFSET: LazyLock<f64> =
+    LazyLock::new(|| read_variable("PACER_RATIO_OFFSET", FAST_EXTRA_SLOW_RATIO));
+static GAIN: LazyLock<f64> = LazyLock::new(|| read_variable("PACER_GAIN", GAIN_PER_SECOND));
+static DECREASE: LazyLock<f64> =
+    LazyLock::new(|| read_variable("PACER_DECREASE", FAST_MAX_DECREASE));
+static NOISE_FACTOR: LazyLock<f64> = LazyLock::new(|| read_variable("PACER_NOISE_FACTOR", 1.0));
+
+fn read_variable(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -242,10 +254,10 @@ impl Pacer {
     fn adjust_rate(&mut self, latency_us: u64) {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
-        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let step = (*GAIN / self.request_rate).min(MAX_DECREASE);
         let (extra_ratio, max_decrease) = if self.fast_us >= MIN_FAST_US {
             let noise = (self.normal.get_slow_share() / MAX_NOISE_SHARE).min(1.0);
-            (FAST_EXTRA_SLOW_RATIO * (1.0 - noise), FAST_MAX_DECREASE)
+            (*RATIO_OFFSET * (1.0 - noise * *NOISE_FACTOR), *DECREASE)
         } else {
             (0.0, MAX_DECREASE)
         };
