@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
 use crate::digest::{DigestSum, Message};
-use crate::index::{AccountIndex, RowIndex, prefetch_word};
+use crate::index::{AccountIndex, IdHash, RowIndex, prefetch_word};
 use crate::pages::{FrozenPage, Page};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
@@ -141,24 +141,25 @@ impl Accounts {
         self.index.find(self.index.hash_id(id), |index| self.get(index).id == id)
     }
 
-    /// Loads the slots and then the rows of `ids` into the CPU cache, and returns a row with
-    /// each id's fingerprint. The misses of each pass overlap, whereas one lookup takes two in series.
-    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
-        let rows = self.index.find_candidates(ids);
-        rows.iter().flatten().for_each(|&index| prefetch_word(&self.get(index).available));
-        rows
+    /// Loads the slots and then the rows of `ids` into the CPU cache. The misses of each pass overlap,
+    /// whereas one lookup takes two in series.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let hashes = Vec::from_iter(ids.map(|id| self.prefetch_slots(id)));
+        hashes.into_iter().for_each(|hash| _ = self.prefetch_row(hash));
     }
 
-    /// Returns the row of each of `ids`, and leaves it in the CPU cache.
-    pub fn find_all(&self, ids: impl Iterator<Item = AccountId> + Clone) -> Vec<Option<RowIndex>> {
-        let mut rows = self.prefetch(ids.clone());
-        for (row, id) in rows.iter_mut().zip(ids) {
-            // Two ids rarely have the same fingerprint.
-            if row.is_some_and(|index| self.get(index).id != id) {
-                *row = self.find(id);
-            }
-        }
-        rows
+    /// Starts to load the index's slots for `id`, and returns its hash.
+    #[inline(always)]
+    pub fn prefetch_slots(&self, id: AccountId) -> IdHash {
+        let hash = self.index.hash_id(id);
+        self.index.prefetch_slots(hash);
+        hash
+    }
+
+    /// Starts to load, and returns, a row with the fingerprint of `hash`.
+    #[inline(always)]
+    pub fn prefetch_row(&self, hash: IdHash) -> Option<RowIndex> {
+        self.index.find_candidate(hash).inspect(|&index| prefetch_word(&self.get(index).available))
     }
 
     #[inline]
@@ -272,6 +273,7 @@ impl FrozenAccounts {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::row_finder::RowFinder;
 
     #[test]
     fn batch_lookup_skips_a_row_with_the_same_fingerprint() {
@@ -282,7 +284,8 @@ mod tests {
             accounts.index.insert(accounts.index.hash_id(id), RowIndex(0));
         }
         accounts.open(second, "EUR".parse().unwrap());
-        let rows = accounts.find_all([first, second, unknown].into_iter());
+        let mut finder = RowFinder::new(&accounts, 3, |index| [first, second, unknown][index]);
+        let rows = [(); 3].map(|()| finder.find_next(&accounts));
         assert_eq!(rows, [Some(RowIndex(0)), Some(RowIndex(1)), None]);
     }
 

@@ -10,6 +10,7 @@ use zledger_types::{
 
 use crate::accounts::Accounts;
 use crate::index::RowIndex;
+use crate::row_finder::RowFinder;
 
 /// The most money of one currency that can exist. Twice this still fits in a `u64`.
 const MAX_SUPPLY: u64 = MAX_REGION_COUNT as u64 * Amount::MAX.get();
@@ -77,7 +78,8 @@ impl Balances {
         currency: Currency,
         items: &[(AccountId, Amount)],
     ) -> Result<(), Reason> {
-        let rows = self.accounts.find_all(items.iter().map(|&(id, _)| id)).into_iter();
+        let mut finder = RowFinder::new(&self.accounts, items.len(), |index| items[index].0);
+        let rows = items.iter().map(|_| finder.find_next(&self.accounts));
         let indexes: Vec<_> =
             rows.map(|row| self.check_open(row, currency)).collect::<Result<_, _>>()?;
         let sum: u128 = items.iter().map(|&(_, amount)| u128::from(amount)).sum();
@@ -151,9 +153,11 @@ impl Balances {
         time_ms: u64,
         get_refusal: impl Fn(u32) -> Option<Reason>,
     ) -> (Vec<Refusal>, Vec<CreditTallies>) {
-        let payees = self.accounts.find_all(transfers.iter().map(|it| it.credit_account));
+        let get_payee = |index: usize| transfers[index].credit_account;
+        let mut payees = RowFinder::new(&self.accounts, transfers.len(), get_payee);
         let (mut refusals, mut currencies) = (Vec::new(), CurrencyMap::default());
-        for ((offset, transfer), payee) in (0..).zip(transfers).zip(payees) {
+        for (offset, transfer) in (0..).zip(transfers) {
+            let payee = payees.find_next(&self.accounts);
             let &Transfer { amount, currency, .. } = transfer;
             let tallies = currencies.get_or_insert_with(currency, || {
                 let available = self.totals.get(&currency).map_or(0, |totals| totals.available);

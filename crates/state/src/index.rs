@@ -25,7 +25,7 @@ const BUILD_BATCH_SIZE: usize = 256;
 pub(crate) struct RowIndex(pub u32);
 
 /// The low bits select the shard. The high half, the fingerprint, selects the slot.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct IdHash(u64);
 
 impl IdHash {
@@ -60,14 +60,18 @@ impl Shard {
         ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
     }
 
-    /// Starts to load, and returns, the slots from the home of `hash` on, or else the last ones.
+    /// Returns the slots from the home of `hash` on, or else the last ones.
     #[inline]
-    fn prefetch_window(&self, hash: IdHash) -> &[u64; WINDOW_SIZE] {
+    fn get_window(&self, hash: IdHash) -> &[u64; WINDOW_SIZE] {
         let start = self.get_home(hash.fingerprint()).min(self.slots.len() - WINDOW_SIZE);
-        let window = self.slots[start..].first_chunk().expect("a shard has MIN_SHARD_SLOTS slots");
+        self.slots[start..].first_chunk().expect("a shard has MIN_SHARD_SLOTS slots")
+    }
+
+    #[inline]
+    fn prefetch_window(&self, hash: IdHash) {
+        let window = self.get_window(hash);
         prefetch_word(&window[0]);
         prefetch_word(&window[WINDOW_SIZE - 1]);
-        window
     }
 
     /// Returns the position of the first slot from the home on that is empty or `is_match`.
@@ -119,23 +123,24 @@ impl AccountIndex {
         IdHash(self.hasher.hash_one(id.to_bits()))
     }
 
-    /// Returns a row with the fingerprint of each of `ids`. Their cache misses overlap.
-    pub fn find_candidates(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
-        let probes = Vec::from_iter(ids.map(|id| {
-            let hash = self.hash_id(id);
-            (hash, self.shards[hash.shard_index()].prefetch_window(hash))
-        }));
-        let find_candidate = |(hash, window): (IdHash, &[u64; WINDOW_SIZE])| {
-            // The length of a probe is unpredictable, whereas a minimum has no branch. It is a row
-            // index only for a used slot with the fingerprint.
-            let mask = u64::from(hash.fingerprint()) << 32;
-            let minimum = window.iter().fold(EMPTY, |minimum, &slot| minimum.min(slot ^ mask));
-            match minimum < u64::from(u32::MAX) {
-                true => Some(RowIndex(minimum as u32)),
-                false => self.find(hash, |_| true),
-            }
-        };
-        probes.into_iter().map(find_candidate).collect()
+    /// Starts to load what [`Self::find_candidate`] reads.
+    #[inline]
+    pub fn prefetch_slots(&self, hash: IdHash) {
+        self.shards[hash.shard_index()].prefetch_window(hash);
+    }
+
+    /// Returns a row with the fingerprint of `hash`.
+    #[inline]
+    pub fn find_candidate(&self, hash: IdHash) -> Option<RowIndex> {
+        // The length of a probe is unpredictable, whereas a minimum has no branch. It is a row index
+        // only for a used slot with the fingerprint.
+        let mask = u64::from(hash.fingerprint()) << 32;
+        let window = self.shards[hash.shard_index()].get_window(hash);
+        let minimum = window.iter().fold(EMPTY, |minimum, &slot| minimum.min(slot ^ mask));
+        match minimum < u64::from(u32::MAX) {
+            true => Some(RowIndex(minimum as u32)),
+            false => self.find(hash, |_| true),
+        }
     }
 
     /// Returns the first row with the fingerprint of `hash` that `is_match`.
@@ -176,7 +181,7 @@ fn build_shards(
     let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
     let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
         let get_offset = |hash: IdHash| hash.shard_index() - range.start;
-        batch.iter().for_each(|&(hash, _)| _ = shards[get_offset(hash)].prefetch_window(hash));
+        batch.iter().for_each(|&(hash, _)| shards[get_offset(hash)].prefetch_window(hash));
         batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
     };
     let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);
@@ -215,7 +220,8 @@ mod tests {
         let ids = (0..100_000).map(AccountId::from_bits);
         (0..).zip(ids.clone()).for_each(|(row, id)| index.insert(index.hash_id(id), RowIndex(row)));
         let get_fingerprint = |id| index.hash_id(id).fingerprint();
-        for (id, row) in ids.clone().zip(index.find_candidates(ids)) {
+        for id in ids {
+            let row = index.find_candidate(index.hash_id(id));
             let candidate = AccountId::from_bits(row.unwrap().0.into());
             assert_eq!(get_fingerprint(candidate), get_fingerprint(id));
         }

@@ -24,6 +24,7 @@ mod parallel;
 mod rebuild;
 mod results;
 mod root;
+mod row_finder;
 pub mod rules;
 mod snapshot;
 mod stopped_channels;

@@ -12,9 +12,10 @@ use zledger_types::{
 };
 
 use super::Channel;
-use crate::accounts::Accounts;
+use crate::accounts::Row;
 use crate::balances::Balances;
 use crate::index::RowIndex;
+use crate::row_finder::RowFinder;
 use crate::{CommandResult, Outbox};
 
 type BankTallies = BTreeMap<(BankId, Currency), Tally>;
@@ -139,19 +140,25 @@ impl Channel {
         balances: &Balances,
     ) -> Option<CheckedPlan> {
         let accounts = &balances.accounts;
-        let payers = (plan.releases.iter().map(|sum| sum.payer))
-            .chain(plan.refused.iter().map(|transfer| transfer.debit_account));
-        let rows: Vec<_> = accounts.find_all(payers).into_iter().collect::<Option<_>>()?;
-        let (release_rows, refusal_rows) = rows.split_at(plan.releases.len());
-        let releases = sum_releases(&plan.releases, release_rows, accounts)?;
+        let get_payer = |index: usize| match plan.releases.get(index) {
+            Some(sum) => sum.payer,
+            None => plan.refused[index - plan.releases.len()].debit_account,
+        };
+        let payer_count = plan.releases.len() + plan.refused.len();
+        let mut payers = RowFinder::new(accounts, payer_count, get_payer);
+        let mut rows = Vec::with_capacity(payer_count);
+        let mut find_next_row = || {
+            let row = payers.find_next(accounts)?;
+            rows.push(row);
+            Some(accounts.get(row))
+        };
+        let releases = sum_releases(&plan.releases, &mut find_next_row)?;
 
         let (mut endings, mut skipped) = (releases.clone(), Vec::with_capacity(skips.len()));
         let mut remainders = BTreeMap::new();
-        for ((refusal, transfer), &row) in
-            outcomes.refusals.iter().zip(&plan.refused).zip(refusal_rows)
-        {
-            let (&Transfer { debit_account: payer, amount, currency, .. }, row) =
-                (transfer, accounts.get(row));
+        for (refusal, transfer) in outcomes.refusals.iter().zip(&plan.refused) {
+            let &Transfer { debit_account: payer, amount, currency, .. } = transfer;
+            let row = find_next_row()?;
             (row.currency() == currency && transfer.credit_account.region() == self.peer)
                 .then_some(())?;
             if skips.binary_search(&refusal.offset).is_ok() {
@@ -177,18 +184,17 @@ fn find_released_amount(plan: &ReleasePlan, payer: AccountId) -> u64 {
     index.map_or(0, |index| plan.releases[index].amount)
 }
 
-/// Sums `releases`, whose payers are sorted and have `rows`. Returns `None` if one exceeds what its
-/// payer holds.
-fn sum_releases(
+/// Sums `releases`, whose payers are sorted. `find_next_row` returns their rows in that order. Returns
+/// `None` if a payer has no row, or holds less than its sum.
+#[inline(always)]
+fn sum_releases<'a>(
     releases: &[PayerSum],
-    rows: &[RowIndex],
-    accounts: &Accounts,
+    mut find_next_row: impl FnMut() -> Option<&'a Row>,
 ) -> Option<BankTallies> {
     let (mut tallies, mut currencies) = (BankTallies::new(), CurrencyMap::default());
-    let mut rows = rows.iter();
     for sums in releases.chunk_by(|first, next| first.payer.bank() == next.payer.bank()) {
-        for (sum, &row) in sums.iter().zip(&mut rows) {
-            let row = Some(accounts.get(row)).filter(|row| row.held >= sum.amount)?;
+        for sum in sums {
+            let row = find_next_row().filter(|row| row.held >= sum.amount)?;
             *currencies.get_or_insert_with(row.currency(), Tally::default) +=
                 Tally { count: sum.count.into(), amount: sum.amount.into() };
         }
