@@ -72,6 +72,7 @@ pub(crate) struct Peer {
     flush_extent: FlushExtent,
     expirer: Expirer,
     is_confirmation_proposed: bool,
+ traced_at: u64,
     session: Option<Session>,
 }
 
@@ -134,7 +135,7 @@ impl Peer {
             ),
             flush_extent: FlushExtent::default(),
             expirer: Expirer::default(),
-            is_confirmation_proposed: false,
+            is_confirmation_proposed: false, traced_at: 0,
             session: None,
         }
     }
@@ -276,6 +277,13 @@ impl Peer {
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        if now.unix_ms / 100 != self.traced_at {
+            self.traced_at = now.unix_ms / 100;
+            let v = &view.peers[self.id.index()];
+            let s = self.get_hold_sender().map_or((0, 0), |s| (s.next_index, s.inflight_bytes));
+            eprintln!("TRACE {} {} {} {} {} {} {} {} {} {} {} {} {}", now.unix_ms, self.region.0, self.id.0, self.session.as_ref().map_or(0, |s| 1 + s.senders.is_some() as u8 + heads.is_session_verified(self.id) as u8),
+              view.channels[self.id.index()].cancellations.sendable_count, s.0, self.holds.get_cursor().next_index, self.holds.get_progress().1, v.decided_count, self.outcomes.get_cursor().next_index, v.resolved_count, v.delivered_hold_batches, v.delivered_outcome_batches);
+        }
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
         }

@@ -89,7 +89,7 @@ impl Context {
     /// Returns the disk bandwidth that maintenance may use now, and the mirror likewise.
     pub fn get_background_bytes_per_second(&self) -> u64 {
         /// No client waits for the disk of an idle replica.
-        const IDLE_FACTOR: u64 = 16;
+        const IDLE_FACTOR: u64 = 128;
         let factor = if self.executor.get().is_idle { IDLE_FACTOR } else { 1 };
         factor * self.settings.background_bytes_per_second
     }

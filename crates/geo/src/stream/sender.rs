@@ -32,10 +32,10 @@ pub(crate) struct StreamSender {
     /// The receiver's last report.
     cursor: StreamCursor,
     /// The first channel batch that was not sent in this epoch.
-    next_index: u64,
+    pub next_index: u64,
     /// The end index and window cost of each range beyond `cursor`.
     inflight: VecDeque<(u64, u64)>,
-    inflight_bytes: u64,
+    pub inflight_bytes: u64,
     last_send_ms: u64,
     /// The time at which the ranges so far would have been sent by spreading each window.
     paced_until_us: u64,

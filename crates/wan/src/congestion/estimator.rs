@@ -88,6 +88,7 @@ impl RateEstimator {
         self.loss_history[0] = round.get_loss_ratio();
         if load >= LIGHT_LOAD_SHARE {
             let Self { rate, base_rtt, experiment, .. } = *self;
+            eprintln!("ROUND {} rate {:.0} load {load:.2} rtt {} base {} loss {:.3} delivered {:.0} x{}", std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(), rate / 1e6, round.min_rtt.as_millis(), base_rtt.unwrap_or_default().as_millis(), round.get_loss_ratio(), round.delivery_rate / 1e6, (experiment.is_none() && self.measure_congestion(round) > 1.0) as u8);
             tracing::debug!(rate, ?base_rtt, load, ?round, ?experiment, "a loaded round ended");
         }
         if let Some(experiment) = self.experiment.take() {
