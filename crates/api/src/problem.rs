@@ -31,7 +31,8 @@ pub struct Problem {
     /// For an account of another region that was not found, the checkpoint that was read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<u64>,
-    /// For a 429 at one of the sender's limits, the limit's name, such as `write_burst`.
+    /// For a 429 at one of the sender's limits, the limit's name, such as `write_burst`. For one that
+    /// another replica may not give, `replica_load`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
     /// With `limit`, the value of `Retry-After`.
@@ -100,7 +101,24 @@ impl ProblemCode {
     }
 }
 
+const REPLICA_LOAD_LIMIT: &str = "replica_load";
+
 impl Problem {
+    /// Builds the 429 of an overloaded replica.
+    pub fn for_replica_load() -> Self {
+        let detail = "the replica is overloaded, and the bank has used its share of it";
+        Self {
+            limit: Some(REPLICA_LOAD_LIMIT.into()),
+            retry_after_seconds: Some(1),
+            ..Self::new(ProblemCode::Overloaded, detail)
+        }
+    }
+
+    /// Returns whether this is [`Self::for_replica_load`].
+    pub fn is_replica_load(&self) -> bool {
+        self.limit.as_deref() == Some(REPLICA_LOAD_LIMIT)
+    }
+
     /// Builds a problem that is about no particular field.
     pub fn new(code: ProblemCode, detail: impl fmt::Display) -> Self {
         let (status, title) = code.get_properties();

@@ -47,6 +47,7 @@ mod receipts;
 mod reconciliation;
 mod region;
 mod replies;
+mod request_window;
 mod retry;
 mod returns;
 

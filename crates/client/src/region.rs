@@ -11,6 +11,7 @@ use crate::{
     Error,
     connection::{Connection, Dialer},
     leader_probe::LeaderProbe,
+    request_window::RequestWindow,
 };
 
 /// Which of a replica's connections a request uses. With one connection, the megabytes of a
@@ -25,6 +26,7 @@ pub(crate) enum ConnectionClass {
 
 pub(crate) struct Replica {
     pub url: String,
+    pub window: RequestWindow,
     connections: [Connection; 3],
 }
 
@@ -57,7 +59,8 @@ impl Region {
             let dialer = Dialer::new(url, tls.clone(), liveness_timeout)?;
             let connections =
                 [dialer.clone(), dialer.clone(), dialer.adapt_to_slow_link()].map(Connection::new);
-            Ok(Replica { url: url.trim_end_matches('/').to_owned(), connections })
+            let url = url.trim_end_matches('/').to_owned();
+            Ok(Replica { url, window: RequestWindow::default(), connections })
         };
         let replicas = urls.iter().map(build_replica).collect::<Result<_, Error>>()?;
         let (preferred_index, leader_probe, is_link_slow) = Default::default();

@@ -8,6 +8,9 @@
 //!
 //! An attempt that the timeout interrupts has an unknown outcome. So a write that a whole majority
 //! has failed without effect starts none whose refusal would come too late.
+//!
+//! A request that a replica refuses for its load goes to the next one at once. It waits only if each
+//! has refused it, or has no room in its [window](crate::request_window).
 
 use std::{pin::pin, time::Duration};
 
@@ -32,6 +35,9 @@ const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// The most by which a refusal is expected to take longer than the previous one.
 const MAX_REFUSAL_MARGIN: Duration = Duration::from_secs(1);
+/// The wait while every replica's window is closed. With a shorter one, the waiting calls of a long
+/// overload use up the client's own CPU time.
+const CLOSED_WINDOW_DELAY: Duration = Duration::from_secs(1);
 /// A longer timeout could overflow an `Instant`.
 const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -81,6 +87,8 @@ impl Call {
                 let connection = get_connection(attempt);
                 connections.push(async move { (attempt, connection.get_sender().await) });
                 probe.set(progress.policy.retries_enabled.then(|| create_probe(attempt)));
+            } else if progress.has_failed() {
+                break;
             }
             tokio::select! {
                 biased;
@@ -110,7 +118,9 @@ impl Call {
                         let (request, end) = self.build_request(&connection.dialer.authority);
                         // Only pings bound the time that a body spends in the socket's buffer.
                         upload_end = (attempt.connection_class != ConnectionClass::SlowBatch).then_some(end);
+                        let slot = region.replicas[attempt.index].window.take_slot();
                         responses.push(async move {
+                            let _slot = slot;
                             (attempt, connection.send_request(sender, request).await)
                         });
                     }
@@ -316,7 +326,14 @@ impl<'a> Progress<'a> {
         let preferred_index = self.region.get_preferred_index();
         let indexes = (preferred_index..self.states.len()).chain(0..preferred_index);
         let mut indexes = indexes.filter(|&index| self.states[index] == ReplicaState::Untried);
-        let index = indexes.next()?;
+        let Some(index) = indexes.find(|&index| {
+            self.region.replicas[index].window.is_open(now) || !self.policy.retries_enabled
+        }) else {
+            self.reset_states(ReplicaState::Failed);
+            let problem = Box::new(Problem::for_replica_load());
+            self.final_error = self.wait_after_refusal(problem, CLOSED_WINDOW_DELAY).err();
+            return None;
+        };
         if let pending_count @ 1.. = self.count_pending_attempts() {
             // The handshakes of further hedges overlap this attempt's share of the timeout.
             for index in indexes.take(self.get_majority_count() - pending_count - 1) {
@@ -398,6 +415,7 @@ impl<'a> Progress<'a> {
         let failure = match reply {
             Ok(response) if response.status() == StatusCode::OK => {
                 self.region.leader_probe.record_success(attempt.start_time);
+                self.region.replicas[attempt.index].window.record_answer();
                 if attempt.connection_class == ConnectionClass::SlowBatch {
                     self.region.report_slow_batch(attempt.start_time.elapsed());
                 }
@@ -414,21 +432,20 @@ impl<'a> Progress<'a> {
 
     /// Returns the final error if no retry follows `failure`.
     fn schedule_retry(&mut self, attempt: Attempt, failure: Failure) -> Result<(), Error> {
-        let (now, RetryPolicy { timeout, retries_enabled, restarts_timeout }) =
-            (Instant::now(), self.policy);
+        let (now, retries_enabled) = (Instant::now(), self.policy.retries_enabled);
         match failure {
             Failure::Refused(problem) => return Err(Error::Refused(problem)),
+            Failure::Throttled(problem, retry_after) if problem.is_replica_load() => {
+                self.region.replicas[attempt.index].window.record_refusal(now);
+                if retries_enabled && self.states.contains(&ReplicaState::Untried) {
+                    (self.next_attempt_time, self.last_cause) = (now, Some(problem.to_string()));
+                } else {
+                    self.wait_after_refusal(problem, retry_after)?;
+                }
+            }
             Failure::Throttled(problem, retry_after) => {
-                self.next_attempt_time = now + retry_after.mul_f64(rand::random_range(1.0..1.25));
-                if restarts_timeout(&problem) {
-                    self.next_attempt_time = now + retry_after;
-                    self.start_time = self.next_attempt_time;
-                }
-                if !retries_enabled || self.next_attempt_time >= self.start_time + timeout {
-                    return Err(Error::Refused(problem));
-                }
+                self.wait_after_refusal(problem, retry_after)?;
                 self.states[attempt.index] = ReplicaState::Untried;
-                self.last_cause = Some(problem.to_string());
             }
             Failure::Transient { cause, may_have_applied, has_reply } => {
                 let has_timed_out =
@@ -452,6 +469,22 @@ impl<'a> Progress<'a> {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Schedules the next attempt after `delay`, or returns `problem` if that is too late.
+    fn wait_after_refusal(&mut self, problem: Box<Problem>, delay: Duration) -> Result<(), Error> {
+        let (now, RetryPolicy { timeout, retries_enabled, restarts_timeout }) =
+            (Instant::now(), self.policy);
+        self.next_attempt_time = now + delay.mul_f64(rand::random_range(1.0..1.25));
+        if restarts_timeout(&problem) {
+            self.next_attempt_time = now + delay;
+            self.start_time = self.next_attempt_time;
+        }
+        if !retries_enabled || self.next_attempt_time >= self.start_time + timeout {
+            return Err(Error::Refused(problem));
+        }
+        self.last_cause = Some(problem.to_string());
         Ok(())
     }
 
@@ -495,4 +528,63 @@ fn sleep_until_some(time: Option<Instant>) -> impl Future<Output = Option<()>> {
 /// eighth and their rate decays as it lasts.
 fn compute_backoff(elapsed: Duration) -> Duration {
     (elapsed / 8).clamp(MIN_BACKOFF, MAX_BACKOFF).mul_f64(rand::random_range(0.5..1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    const POLICY: RetryPolicy = RetryPolicy {
+        timeout: Duration::from_secs(10),
+        retries_enabled: true,
+        restarts_timeout: |_| false,
+    };
+
+    #[allow(deprecated, reason = "the tests make no handshake, so any provider suits them")]
+    fn create_region_and_call() -> (Region, Call) {
+        let roots = rustls::RootCertStore::empty();
+        let tls = rustls::ClientConfig::builder().with_root_certificates(roots);
+        let urls = ["a", "b", "c"].map(|host| format!("https://{host}.invalid"));
+        let region = Region::new(&urls, &Arc::new(tls.with_no_client_auth()).into(), None).unwrap();
+        let (path, body) = (uri::PathAndQuery::from_static("/v1/transfers"), Bytes::new());
+        let connection_class = ConnectionClass::Single;
+        (region, Call { method: Method::POST, path, body, connection_class, is_write: true })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_that_is_refused_for_load_tries_each_replica_before_it_waits() {
+        let (region, call) = create_region_and_call();
+        let mut progress = Progress::new(&call, &region, POLICY);
+        for expected_index in 0..3 {
+            let attempt = progress.start_attempt_if_due().unwrap();
+            assert_eq!(attempt.index, expected_index);
+            let body = serde_json::to_vec(&Problem::for_replica_load()).unwrap();
+            let mut response = Response::new(body.into());
+            *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
+            progress.finish_attempt(attempt, Ok(response));
+        }
+        let delay = progress.get_next_attempt_time().unwrap() - Instant::now();
+        assert!(delay >= Duration::from_secs(1), "{delay:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_skips_closed_windows_and_is_refused_unsent_if_all_stay_closed() {
+        let (region, call) = create_region_and_call();
+        let close_window = |index: usize| {
+            let window = &region.replicas[index].window;
+            window.record_refusal(Instant::now());
+            window.take_slot()
+        };
+        let _slots = [0, 1].map(close_window);
+        let attempt = Progress::new(&call, &region, POLICY).start_attempt_if_due().unwrap();
+        assert_eq!(attempt.index, 2);
+
+        let (_slot, start_time) = (close_window(2), Instant::now());
+        let timeout = Duration::from_secs(2);
+        let error = call.execute(&region, RetryPolicy { timeout, ..POLICY }).await.unwrap_err();
+        assert!(error.has_code(ProblemCode::Overloaded), "{error}");
+        assert!((timeout / 2..timeout).contains(&start_time.elapsed()));
+    }
 }

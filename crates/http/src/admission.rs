@@ -51,8 +51,7 @@ impl PartitionedPool {
             Share::Role(_) => (&self.roles, capacity),
             Share::Inactive(_) => (&self.inactive, capacity / INACTIVE_CAPACITY_DIVISOR),
         };
-        let mut permit = pool.create_empty_permit(share);
-        (permit.try_grow_within(1, capacity) && permit.charge == 1).then_some(permit)
+        pool.try_acquire_within(share, capacity).filter(|permit| permit.charge == 1)
     }
 }
 
@@ -98,6 +97,16 @@ impl<Key: Copy + Ord> FairPool<Key> {
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
         let mut permit = self.create_empty_permit(client);
         permit.try_grow(cost).then_some(permit)
+    }
+
+    /// Takes one unit as if the pool had `capacity`.
+    pub fn try_acquire_within(
+        self: &Arc<Self>,
+        client: Key,
+        capacity: usize,
+    ) -> Option<Permit<Key>> {
+        let mut permit = self.create_empty_permit(client);
+        permit.try_grow_within(1, capacity).then_some(permit)
     }
 
     fn create_empty_permit(self: &Arc<Self>, client: Key) -> Permit<Key> {

@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 use zledger_api::{LEADER_HEADER, ProblemCode};
@@ -172,9 +173,14 @@ async fn read_body(
 
 /// Reads the rest of a refused body in the background. Otherwise the connection or stream is
 /// reset, and a client that is still writing sees that in place of the problem document.
-fn discard_body(Parts { headers, extensions, .. }: Parts, mut body: Body) {
+pub(crate) fn discard_body(Parts { headers, extensions, .. }: Parts, mut body: Body) {
     // With `Expect: 100-continue`, reading would ask the client to send the body.
-    if !body.is_end_stream() && !headers.contains_key(header::EXPECT) {
+    if headers.contains_key(header::EXPECT) {
+        return;
+    }
+    // A small body has usually arrived, and then needs no task.
+    _ = body.frame().now_or_never();
+    if !body.is_end_stream() {
         tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
             // They keep the request counted as open.
             let _extensions = extensions;

@@ -39,6 +39,7 @@ mod returns;
 mod routes;
 mod service;
 mod settlement_accounts;
+mod shedding;
 mod throttle;
 mod usage;
 mod validate;

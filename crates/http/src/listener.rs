@@ -1,10 +1,14 @@
 //! Accepts connections, terminates TLS and identifies the client.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
-use axum::http::{HeaderMap, HeaderValue, Request, header};
-use futures_util::{TryFutureExt, future::OptionFuture};
+use axum::http::{HeaderMap, HeaderValue, Request, StatusCode, header};
+use axum::{Router, body::Body, response::Response};
+use futures_util::{
+    FutureExt, TryFutureExt,
+    future::{Either, OptionFuture},
+};
+use hyper::body::Incoming;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -18,7 +22,7 @@ use tokio::{
     task::JoinSet,
     time::sleep,
 };
-use zledger_types::{ClientIdentity, Genesis};
+use zledger_types::{ClientIdentity, Genesis, Principal};
 
 use crate::{
     Backend,
@@ -28,6 +32,7 @@ use crate::{
     handshakes::{HandshakeListener, PendingConnection},
     routes,
     service::Service,
+    shedding::{LoadShedder, SHED_ROUTE, refuse_request},
     write_timeout::{BufferedReplies, StreamExecutor, run_with_write_timeout},
 };
 
@@ -68,11 +73,14 @@ pub async fn serve_until(
 ) {
     let ServeOptions { mut tls, identify, genesis, api_urls } = options;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    let service = Arc::new(Service::new(backend.clone(), genesis, api_urls));
     let acceptor = Arc::new(Acceptor {
         tls: Arc::new(tls),
         identify,
         http: configure_http(),
-        router: create_router(backend.clone(), genesis, api_urls),
+        router: routes::build_router(service.clone()),
+        service,
+        shedder: Arc::new(LoadShedder::new()),
         backend,
         is_stopping: watch::Sender::new(false),
         limits: ConnectionLimits::new(),
@@ -128,6 +136,8 @@ struct Acceptor<B> {
     identify: Identify,
     http: Builder<StreamExecutor>,
     router: Router,
+    service: Arc<Service<B>>,
+    shedder: Arc<LoadShedder>,
     limits: ConnectionLimits,
 }
 
@@ -149,8 +159,9 @@ impl<B: Backend> Acceptor<B> {
             (TowerToHyperService::new(self.router.clone()), BufferedReplies::default());
         let (refusal_sender, mut refusals) = mpsc::channel(1);
         let service = service_fn(|mut request| {
+            let share = get_share(check.as_ref());
             // An error of the service would reset only its stream.
-            let reply = (self.limits.admit_request(get_share(check.as_ref())).map(Arc::new))
+            let reply = (self.limits.admit_request(share).map(Arc::new))
                 .inspect_err(|&cause| _ = refusal_sender.try_send(cause))
                 .map(|permit| {
                     detach_from_read_buffer(&mut request);
@@ -159,7 +170,8 @@ impl<B: Backend> Acceptor<B> {
                         request.extensions_mut().insert(identity);
                     }
                     let replies = replies.clone();
-                    router.call(request).map_ok(move |reply| replies.time_reply(reply, permit))
+                    self.call_router(&router, share, request)
+                        .map_ok(move |reply| replies.time_reply(reply, permit))
                 });
             let reply = reply.map_err(std::io::Error::other);
             async { reply?.await.map_err(std::io::Error::other) }
@@ -192,6 +204,29 @@ impl<B: Backend> Acceptor<B> {
         }
         connection.as_mut().graceful_shutdown();
         connection.await
+    }
+
+    /// Passes `request` to `router`, unless it is a bank's excess during an overload.
+    fn call_router(
+        &self,
+        router: &TowerToHyperService<Router>,
+        share: Share,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<B> {
+        let admission = match share {
+            Share::Role(Principal::Bank(bank)) => self.shedder.admit_request(bank).map(Some),
+            _ => Some(None),
+        };
+        let Some(permit) = admission else {
+            let status = StatusCode::TOO_MANY_REQUESTS;
+            self.service.metrics.record_request(SHED_ROUTE, status, Duration::ZERO);
+            return Either::Left(async { Ok(refuse_request(request.map(Body::new))) });
+        };
+        let shedder = self.shedder.clone();
+        Either::Right(router.call(request).inspect(move |_| {
+            drop(permit);
+            shedder.record_completion();
+        }))
     }
 }
 
