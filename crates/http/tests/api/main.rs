@@ -7,6 +7,7 @@ mod listings;
 mod replies;
 mod retries;
 mod roles;
+mod shedding;
 mod slow_link;
 mod support;
 mod validation;

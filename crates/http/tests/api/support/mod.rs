@@ -41,6 +41,7 @@ struct Server {
     /// Each message blocks the thread until its sender is dropped. Dropping this stops the server.
     pauses: UnboundedSender<mpsc::Receiver<()>>,
     thread: JoinHandle<()>,
+    runtime: tokio::runtime::Handle,
 }
 
 impl Cluster {
@@ -81,7 +82,7 @@ impl Cluster {
     }
 
     pub fn kill_replica(&mut self, region: &'static str, index: u8) {
-        let Server { pauses, thread } = self.servers.remove(&(region, index)).unwrap();
+        let Server { pauses, thread, .. } = self.servers.remove(&(region, index)).unwrap();
         drop(pauses);
         thread.join().unwrap();
     }
@@ -92,6 +93,10 @@ impl Cluster {
         self.servers[&(region, index)].pauses.send(receiver).unwrap();
         sender.send(()).unwrap();
         sender
+    }
+
+    pub fn get_runtime(&self, region: &'static str, index: u8) -> tokio::runtime::Handle {
+        self.servers[&(region, index)].runtime.clone()
     }
 
     fn start_region(&mut self, name: &'static str, banks: &[u16]) {
@@ -141,8 +146,9 @@ pub fn build_transfer(debit_account: &str, credit_account: &str) -> api::Transfe
 fn start_server(listener: TcpListener, options: ServeOptions, backend: MemoryBackend) -> Server {
     let (pauses, mut pause_requests) = unbounded_channel::<mpsc::Receiver<()>>();
     listener.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let handle = runtime.handle().clone();
     let thread = thread::spawn(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             tokio::spawn(serve(listener, options, Arc::new(backend)));
@@ -151,7 +157,7 @@ fn start_server(listener: TcpListener, options: ServeOptions, backend: MemoryBac
             }
         });
     });
-    Server { pauses, thread }
+    Server { pauses, thread, runtime: handle }
 }
 
 fn get_signing_key(region: RegionId, replica: u8) -> SigningKey {
