@@ -83,7 +83,10 @@ impl Actor for MirrorActor {
         let now = ports.now();
         let bytes_per_second = self.context.get_background_bytes_per_second();
         let merge_percent = self.context.mirror_merge_percent.load(Ordering::Relaxed);
-        self.mirror.set_write_rate(bytes_per_second);
+        static FACTOR: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var("MIRROR_FACTOR").map_or(1, |text| text.parse().unwrap())
+        });
+        self.mirror.set_write_rate(bytes_per_second * *FACTOR);
         self.mirror.set_large_merge_rate(bytes_per_second * merge_percent / 100);
         for output in self.mirror.poll_output(now)? {
             match output {
