@@ -3,6 +3,10 @@ import json, os, re, subprocess, sys
 n = int(sys.argv[1]); small = len(sys.argv) > 2
 binary = sys.argv[2] if small else "target/release/zledger"
 base = os.environ.get("READS_DIRECTORY", "/var/tmp") + f"/reads1-{(n - 1) % 3 + 1}"
+if n >= 5:
+    command = "timeout 100 target/release/examples/measure_overload --binary target/release/zledger --directory /var/tmp --seconds 5"
+    subprocess.run(f"{command} --rates 15000,35000,60000; {command} --retries --rates 35000,70000", shell=True, env=dict(os.environ, SHEDDING=str(n - 5)))
+    sys.exit()
 if n <= 3:
     text = open("scenarios/old-queries.toml" if n == 2 else "scenarios/reference-queries.toml").read()
     if n != 2:

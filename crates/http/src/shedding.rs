@@ -91,6 +91,11 @@ impl LoadShedder {
     }
 
     pub fn record_completion(&self) {
+        static IS_OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("SHEDDING").is_ok_and(|it| it == "0"));
+        if *IS_OFF {
+            return;
+        }
         // Another thread is taking a sample.
         let Some(mut detector) = self.detector.try_lock() else { return };
         let max_task_count = MAX_SHORT_QUEUE_PER_THREAD * self.runtime.num_workers();
