@@ -85,6 +85,9 @@ impl Lookup {
 }
 
 const PAGE_SIZE: usize = 4096;
+/// A run stores these low bits of a value apart from the others. So a value that packs two numbers at
+/// this bit takes only the bits that each needs.
+pub const VALUE_LOW_BITS: u32 = 17;
 /// [`Index::is_backlogged`] holds from this many [urgent flushes](Ingest::count_urgent_flushes).
 const BACKLOG_FLUSH_COUNT: usize = 3;
 /// With this many unmerged runs, each of which a lookup probes, a merge is urgent.

@@ -34,7 +34,7 @@ pub use disk::{
 };
 pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
-pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
+pub use index::{Index, IndexMaintainer, IndexOptions, VALUE_LOW_BITS, is_index_file_name};
 pub use log::{
     Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator, RepairStep, Salvage,
     TermEnds, find_stream_end,

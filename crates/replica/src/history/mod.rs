@@ -57,7 +57,7 @@ pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
 
-const EVENT_INDEX_BITS: u32 = 17;
+const EVENT_INDEX_BITS: u32 = zledger_storage::VALUE_LOW_BITS;
 
 fn pack_position(position: Position) -> u64 {
     assert!(position.index < 1 << EVENT_INDEX_BITS, "the batcher bounds the size of a block");

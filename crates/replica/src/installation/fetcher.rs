@@ -48,12 +48,21 @@ pub(crate) struct Fetcher {
     peers: BTreeMap<u8, u64>,
     leader: Option<u8>,
     last_peer: u8,
+    /// The size of the parts that were delivered.
+    pub byte_count: u64,
 }
 
 impl Fetcher {
     pub fn new(peers: impl IntoIterator<Item = u8>, leader: Option<u8>) -> Self {
         let peers = peers.into_iter().map(|peer| (peer, 0)).collect();
-        Self { ranges: VecDeque::new(), slots: VecDeque::new(), peers, leader, last_peer: 0 }
+        Self {
+            ranges: VecDeque::new(),
+            slots: VecDeque::new(),
+            peers,
+            leader,
+            last_peer: 0,
+            byte_count: 0,
+        }
     }
 
     /// Queues the leaves at `indexes`.
@@ -87,7 +96,10 @@ impl Fetcher {
     }
 
     pub fn pop_part(&mut self) -> Option<VerifiedPart> {
-        self.slots.pop_front_if(|slot| slot.result.is_some())?.result
+        self.slots
+            .pop_front_if(|slot| slot.result.is_some())?
+            .result
+            .inspect(|verified| self.byte_count += verified.part.count_bytes())
     }
 
     pub fn handle_reply(

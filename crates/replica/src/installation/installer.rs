@@ -239,7 +239,11 @@ impl Installer {
                     return Ok(true);
                 }
                 copy.finish(&self.disk)?;
-                tracing::info!(height = copy.get_height(), "installed a snapshot");
+                tracing::info!(
+                    height = copy.get_height(),
+                    byte_count = fetcher.byte_count,
+                    "installed a snapshot"
+                );
                 Err(io::Error::new(io::ErrorKind::Interrupted, "the snapshot is installed"))
             }
         }

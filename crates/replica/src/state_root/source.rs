@@ -21,7 +21,7 @@ const MAX_REQUEST_COUNT: usize = 64;
 /// What a reply counts as in the background budget, besides its data.
 const REPLY_COST_BYTES: u64 = 1024;
 /// The budget is sized for writes. A part is only read, so its size is divided by this.
-const READ_COST_DIVISOR: u64 = 2;
+const READ_COST_DIVISOR: u64 = 3;
 
 enum Request {
     /// From the replica with the index.
@@ -121,7 +121,7 @@ pub(super) fn create_offer(capture: &Capture, context: &Context) -> Option<Offer
 }
 
 impl Part {
-    fn count_bytes(&self) -> u64 {
+    pub(crate) fn count_bytes(&self) -> u64 {
         let parts = self.items.iter().chain([&self.records, &self.entries]);
         parts.map(|bytes| bytes.len() as u64).sum()
     }

@@ -26,7 +26,7 @@ pub struct IndexOptions {
     /// moves runs into the summary. Meanwhile the cache may exceed it by the filters of 170
     /// memtables, which is 64 MiB by default.
     pub filter_cache_bytes: u64,
-    /// Entries that one maintenance step writes to a run, at about 13 bytes each.
+    /// Entries that one maintenance step writes to a run, at about 11 bytes each.
     pub step_entries: usize,
     /// The number of files into which a new summary is divided: a power of two, at most 1,024.
     pub summary_shard_count: usize,
