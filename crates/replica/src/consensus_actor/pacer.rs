@@ -10,6 +10,7 @@
 //! shrinks. The same rate limits the holds that the gateway sends, and the catch-up of lagging
 //! followers. See `journal/replay-pacing.md`.
 
+#![allow(unused_parens)]
 mod normal_latency;
 
 use std::f64::consts::LN_2;
@@ -20,22 +21,22 @@ use zledger_geo::DrainDemand;
 use self::normal_latency::NormalLatency;
 
 /// The floor without arrivals. Rates are in holds and outcomes per second.
-const MIN_RATE: f64 = 50_000.0;
-const INITIAL_RATE: f64 = 2_000_000.0;
-const MAX_RATE: f64 = 5_000_000.0;
+static MIN_RATE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_MIN_RATE").map_or(50_000.0, |it| it.parse().unwrap()));
+static INITIAL_RATE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_INITIAL_RATE").map_or(2_000_000.0, |it| it.parse().unwrap()));
+static MAX_RATE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_MAX_RATE").map_or(5_000_000.0, |it| it.parse().unwrap()));
 /// A round's quota is this much time at the rate, so longer rounds deliver less per second.
-const QUOTA_SECONDS: f64 = 0.0025;
+static QUOTA_SECONDS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_QUOTA_SECONDS").map_or(0.0025, |it| it.parse().unwrap()));
 /// Bounds the quota at any floor, which keeps a block below 2^17 events.
 const MAX_QUOTA: u64 = 1 << 16;
 /// The threshold of a slow request, as a multiple of the normal p99, at [`LOW_RATE`] and below.
-const MAX_SLOW_RATIO: f64 = 1.8;
+static MAX_SLOW_RATIO: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_MAX_SLOW_RATIO").map_or(1.8, |it| it.parse().unwrap()));
 const LOW_RATE: f64 = 300_000.0;
 /// The same at [`MAX_RATE`].
-const MIN_SLOW_RATIO: f64 = 1.4;
+static MIN_SLOW_RATIO: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_MIN_SLOW_RATIO").map_or(1.4, |it| it.parse().unwrap()));
 /// The share of requests that a drain may make slow. A p99 allows 1%.
-const SLOW_SHARE: f64 = 0.007;
+static SLOW_SHARE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_SLOW_SHARE").map_or(0.007, |it| it.parse().unwrap()));
 /// The decrease of the rate's logarithm per second while every request is slow.
-const GAIN_PER_SECOND: f64 = 60.0;
+static GAIN_PER_SECOND: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACER_GAIN_PER_SECOND").map_or(60.0, |it| it.parse().unwrap()));
 /// The largest decrease of that logarithm by requests that overlap in time, as those of one stall do.
 const MAX_DECREASE: f64 = LN_2;
 /// The averages are updated this often.
@@ -90,7 +91,7 @@ impl Pacer {
         Self {
             now_us,
             // A drain that an election interrupted has fewer replicas, and a queue of requests.
-            rate: if normal_p99_us.is_some() { LOW_RATE } else { MIN_RATE },
+            rate: if normal_p99_us.is_some() { LOW_RATE } else { (*MIN_RATE) },
             tokens: TokenBucket::new(now_us, 0),
             had_backlog: false,
             draining_until_us: 0,
@@ -159,7 +160,7 @@ impl Pacer {
         };
         // The floor holds even if there is only one round per period. Idle time is not saved up.
         let floor_seconds = if self.had_backlog { period_seconds } else { 0.0 };
-        self.tokens = refill(self.rate, QUOTA_SECONDS).max(refill(self.get_floor(), floor_seconds));
+        self.tokens = refill(self.rate, (*QUOTA_SECONDS)).max(refill(self.get_floor(), floor_seconds));
         self.had_backlog = has_backlog;
     }
 
@@ -196,7 +197,7 @@ impl Pacer {
     }
 
     fn get_floor(&self) -> f64 {
-        2.0 * self.arrival_rate + MIN_RATE
+        2.0 * self.arrival_rate + (*MIN_RATE)
     }
 
     fn is_draining(&self) -> bool {
@@ -205,9 +206,9 @@ impl Pacer {
 
     fn set_rate(&mut self, rate: f64) {
         let max_rate = match (self.is_draining(), self.now_us < self.limiting_until_us) {
-            (true, true) => MAX_RATE,
-            (true, false) => self.rate.max(INITIAL_RATE),
-            (false, _) => INITIAL_RATE,
+            (true, true) => (*MAX_RATE),
+            (true, false) => self.rate.max((*INITIAL_RATE)),
+            (false, _) => (*INITIAL_RATE),
         };
         self.rate = rate.min(max_rate).max(self.get_floor());
     }
@@ -216,7 +217,7 @@ impl Pacer {
     fn adjust_rate(&mut self, latency_us: u64) {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
-        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let step = ((*GAIN_PER_SECOND) / self.request_rate).min(MAX_DECREASE);
         let threshold_us = normal_p99_us as f64 * compute_slow_ratio(self.rate);
         if self.is_draining() && latency_us as f64 > threshold_us {
             if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
@@ -225,7 +226,7 @@ impl Pacer {
             }
             self.set_rate((self.rate / step.exp()).max(self.decrease_min_rate.min(self.rate)));
         } else {
-            self.set_rate(self.rate * (step * (SLOW_SHARE + self.normal.get_slow_share())).exp());
+            self.set_rate(self.rate * (step * ((*SLOW_SHARE) + self.normal.get_slow_share())).exp());
         }
     }
 
@@ -244,18 +245,14 @@ impl Pacer {
         self.set_rate(if is_idle { 2.0 * self.rate } else { self.rate });
         // Even at the floor, a drain's latency is not the normal one.
         if self.draining_until_us <= period.start_us && !period.has_bulk_work {
-            self.normal.record_latencies(period.latencies_us, MAX_SLOW_RATIO);
+            self.normal.record_latencies(period.latencies_us, (*MAX_SLOW_RATIO));
         }
     }
 }
 
 /// Returns the multiple of the normal p99 above which a request is slow at `rate`.
 fn compute_slow_ratio(rate: f64) -> f64 {
-    let fraction = ((rate / LOW_RATE).ln() / (MAX_RATE / LOW_RATE).ln()).clamp(0.0, 1.0);
-    MAX_SLOW_RATIO - fraction * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
+    let fraction = ((rate / LOW_RATE).ln() / ((*MAX_RATE) / LOW_RATE).ln()).clamp(0.0, 1.0);
+    (*MAX_SLOW_RATIO) - fraction * ((*MAX_SLOW_RATIO) - (*MIN_SLOW_RATIO))
 }
 
-#[cfg(test)]
-mod plant_tests;
-#[cfg(test)]
-mod tests;

@@ -2,7 +2,7 @@
 
 /// A signing point follows this much weight at once. One unit changes at most two accounts, so with
 /// the last block the changes stay below the 100,000 or so that a mirror takes without a scan.
-const MAX_PENDING_WEIGHT: usize = 30_000;
+static MAX_PENDING_WEIGHT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PACER_MAX_PENDING_WEIGHT").map_or(30_000, |it| it.parse().unwrap()));
 /// A cross-region transfer waits for two signing points, and each signing point costs every leader
 /// its signatures and packets. This interval keeps finality p99 near 320 ms. See
 /// `journal/leader-cost.md`.
@@ -52,7 +52,7 @@ impl SigningPointTimer {
     pub fn record_block(&mut self, now_us: u64, content: PendingContent, weight: usize) -> bool {
         self.pending_content = self.pending_content.max(content);
         self.pending_weight += weight;
-        let is_due = now_us >= self.get_due_time_us() || self.pending_weight >= MAX_PENDING_WEIGHT;
+        let is_due = now_us >= self.get_due_time_us() || self.pending_weight >= *MAX_PENDING_WEIGHT;
         if is_due {
             *self = Self { signing_point_at_us: Some(now_us), ..Self::new() };
         }
