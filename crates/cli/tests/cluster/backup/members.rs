@@ -200,12 +200,14 @@ async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
 async fn rejoin_without_lost_set(cluster: &TestCluster, replica: &ReplicaName) {
     cluster.controller.restart(replica).await.unwrap();
     wait_until("the host has discarded the lost set, and has rejoined", async || {
-        let is_discarded = count_recorded_sets(cluster, replica) == 0;
-        let status = cluster.get_replica_status(replica).await.filter(|_| is_discarded);
-        let status = status.filter(|it| it.leader.is_some());
-        status.is_some_and(|it| it.waiting_for.is_none_or(|reason| !reason.contains("rejoin")))
+        count_recorded_sets(cluster, replica) == 0 && has_rejoined(cluster, replica).await
     })
     .await;
+}
+
+async fn has_rejoined(cluster: &TestCluster, replica: &ReplicaName) -> bool {
+    let status = cluster.get_replica_status(replica).await.filter(|it| it.leader.is_some());
+    status.is_some_and(|it| it.waiting_for.is_none_or(|reason| !reason.contains("rejoin")))
 }
 
 #[tokio::test]
@@ -276,6 +278,8 @@ async fn host_with_an_empty_disk_votes_after_a_restore_lost_its_second_rotation(
     let output = run_server_command(&cluster, &replicas[0], &["--format", "replacement"]);
     assert!(output.status.success(), "{output:?}");
     start_and_catch_up(&cluster, &replicas[0]).await;
+    // A replica executes blocks before it has rejoined, and counts toward no quorum until then.
+    wait_until("the host has rejoined", async || has_rejoined(&cluster, &replicas[0]).await).await;
     cluster.kill_replicas(&replicas).await;
     for replica in &replicas {
         cluster.remove_watermark(replica);
