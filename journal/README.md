@@ -43,6 +43,7 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 ## Storage
 
 - [Log store](log-store.md)
+- [File layouts and tuning constants of the data directory](storage-layouts.md)
 - [Direct writes](direct-writes.md)
 - [Freeing the space of removed files](file-removal.md)
 - [Storage faults at the replica](storage-faults.md)
