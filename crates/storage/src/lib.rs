@@ -13,7 +13,8 @@
 //! argument is [`std::io::ErrorKind::InvalidInput`] and changes nothing. After a failed write or
 //! sync, the object refuses all further writes, because the kernel may have dropped the data.
 //!
-//! `docs/contributors/storage.md` specifies the file formats.
+//! `docs/contributors/storage.md` describes the files, and `journal/storage-layouts.md` their
+//! byte layouts.
 
 mod derived;
 mod disk;
