@@ -202,3 +202,29 @@ A limit never ends early. It is lengthened by the time without a leader, and by 
 clocks agree, the wall clock of a voter without a reference was an upper bound of the time, for the case that all others were paused. Such a voter also adopts
 no reference until the clocks agree, so a clock 20 h ahead made deadlines wait for good. That bound is needed only while fewer than a majority have a reference,
 since a majority includes a machine that was not paused. With that condition, 160 of 160 runs passed. Why the voter had no reference was not traced.
+
+## The decision table after a reboot of a whole region
+
+The downtime is then unknown. The leader compares the clocks with the newest `region-time` of a majority and
+with the last block, and the first matching row applies:
+
+| Finding | Result |
+|---|---|
+| The region is new | It accepts its clocks at once |
+| A majority of the regions has the clocks' time | Confirmed |
+| The regions that answer disagree. One that is behind a stored time that two regions had does not count | Unconfirmed, also through a later outage. Transfers are booked at the earliest of the times |
+| The clocks were contradicted before the reboot, and have not been set back since | Unconfirmed, by the same difference as before |
+| The clocks are over 1 s behind the last block, the stored time, or the time on which the uptimes of a majority agree | Unconfirmed. Nothing bounds the time from above, so every deadline that the clocks have not passed waits |
+| No region answers within 10 s, or there is none to ask | It accepts its clocks, because wrong ones look like another downtime. They become unconfirmed if the regions that answer later disagree |
+
+- During those 10 s, writes wait unless the clocks are at most 1 s past the last block's time, and the
+  leader's `waiting_for` says so. A new leader in that period waits for at least 5 s.
+- An unconfirmed time ends when other regions confirm the clocks, or when the clocks are corrected while
+  the replicas run. A region with no other one to ask accepts its clocks after 60 s. If only the last block
+  or the files are ahead of the clocks, a [reset](../docs/operators/time.md) ends it too.
+- Replicas that all move from one machine to one with a longer uptime look like clocks that are behind, and
+  virtual machines that were all paused while their replicas were stopped look like clocks that are ahead.
+  Remove their `region-time` files before the start.
+- A correction during a reboot can look like a longer downtime. The time then stays unconfirmed, and late
+  if the clocks had been ahead, until a link returns. If the clocks are certainly right, stop all replicas
+  of the region, remove their `region-time` files, and start them again.
