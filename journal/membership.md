@@ -105,3 +105,22 @@ nothing: only a leader admits a member command, and it never forwards one.
 From four voters to three, every majority of the old set contains one of the new. From five to four, or
 seven to six, the loss of half of the new set just after the removal still blocks it, but that is the
 loss of a majority. A region of one voter must pass through two to grow, so a promotion is not refused.
+
+## How clients follow member sets
+
+Each change produces a *member set*, which a majority of the previous set signs
+([formats.md](../docs/formats.md)). A key is valid for the blocks up to the one that retires it,
+so old receipts stay valid. Transfer proofs need no key at all.
+
+The audit commands fetch the sets themselves when they call the cluster. To verify receipts offline,
+save the sets with them. Any role may read them, and the file needs no protection:
+
+```sh
+zledger admin members sg --json > sets.json     # or GET /v1/member-sets
+zledger audit verify-receipt replies.json --trust-root trust-root.json --member-sets sets.json
+```
+
+A client takes a region's sets only from that region, because the others keep serving those that a restore has lost.
+If a restored region replaces a set that a running client knows, the client follows it, provided that a key of the
+latest known set endorses the new one. If only retired keys do, or if a retired key signs a receipt, the client reports
+the outcome as unknown: it cannot tell that from removed hosts that run on old disks. Restart it after such a restore.

@@ -98,3 +98,26 @@ the deadline, so a late election was not reported as a timeout.
   its 2 s. Beside an idle leader that began at 0.5 s, because the next signing point is up to 1 s away, and a script reproduced it at
   1.4 s. A handover now needs the fast commit of an entry from the last quarter, which delays an idle leader's by up to 0.5 s.
 - A request times out after 3 s, so at syncs of 4 s clients learn an outcome only from a resend.
+
+## The thresholds of a leadership transfer
+
+A leader that cannot serve hands over to a follower that can, and logs `handed over the leadership`
+with the `cause`:
+
+| `cause` | The leader | The follower |
+|---|---|---|
+| `Stalled` | Executes no block for 5 s, or its thread for other regions is blocked for that long, or those for its mirror or its proofs for 10 s, or it needs over 2 s to execute the log that it inherited | Keeps up. Those times grow by 16 times what it needs to acknowledge a block |
+| `SlowDisk` | Has a [slow disk](../docs/operators/disk-faults.md) | Keeps up, and acknowledges 4 times as fast as the leader writes |
+| `DiskSpace`, `Memory` | Is below the reserve, or [refuses a bank](../docs/contributors/back-pressure.md) | Has had over twice as much left for 2 s |
+| `SigningKey` | Has lacked its key for 2 s | Has its key |
+| `Starved` | Has run for under a third of each of the last two half seconds | Has run for five sixths of that time, as have most followers. One of release 0.3 never qualifies |
+| `UnreachableRegion` | Completes no handshake with another region, as without a route or with a clock outside the certificates' validity | Has done so for 10 s, and reaches all that the leader does |
+
+The follower must be no worse in any higher row, so a fault that all replicas share, such as a link
+outage, moves nothing. While a leader has no session with a region, each of its voters makes one
+handshake a second with that region. Successors are tried in cyclic order, those that acknowledge quickly first, and the time between one
+replica's handovers doubles from 1 s to 64 s.
+
+An election waits for its syncs, however long they take, and needs two to four of them. That holds for
+the global leader too, whose syncs are its region's commits. Replicas of release 0.3 do not wait, and can
+prevent an election while syncs take over 400 ms.
