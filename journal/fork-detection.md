@@ -139,3 +139,34 @@ by other means can. Votes and acknowledgements are not signed, so to each honest
 the same as a peer that lies about its log. Accepting a base without an alarm would let that peer split
 two connected honest regions, which is impossible now. It needs signed global messages, or a way for one
 region to rejoin the others' log alone. Neither was built.
+
+## Which holds of a stopped channel no evidence decides
+
+With protocol version 3 or later active in both regions, the source ends the holds of a stopped channel. It asks the destination about each by its id. The destination sends a *final* head, after which its chain decides no hold. It proves its decisions against that head, and one of its replicas signs the ids that the chain lacks.
+
+| The destination's surviving chain | The hold |
+|---|---|
+| Credited or refused this transfer | Is released or refunded accordingly, also if a rolled-back source took it again under another sequence number |
+| Has no decision on its id | Is refunded with the reason `channel_stopped` |
+
+Holds from the stopped region end once a checkpoint has the destination's alarm, which takes a majority without the stopped region. If no such majority is left, they end once the destination is reachable, unless it was restored or rebooted after its last checkpoint. Holds to the stopped region wait until every other region has recorded the alarm, and until its operator [resumes local writes](../docs/operators/recovery.md), which selects the surviving chain. **Never resume local writes on a second copy of the region that has more credits: their transfers may have been refunded.**
+
+In these cases no evidence decides a hold, and it waits for a [readmission](../docs/operators/readmission.md) or a [verdict](../docs/operators/alarms.md), while later ones end. `zledger reconcile` lists such holds, and the source's leader logs the cause of the first three:
+
+- A checkpoint, or the last head that the source has recorded, decided it, in a block that the destination has lost.
+- The destination decided a transfer with the same id and other content, which the source has lost.
+- Both regions have lost history, and the destination has no decision on it.
+- The destination has lost a change of its members, and no key of the lost set signs its answer or endorses its next set. No hold of the channel ends then.
+- The alarm is an `invalid_head`, or the destination never answers. No hold of the channel ends then.
+
+The destination reports a transfer that it refused as `held` until the source has ended all holds that it can, and then as `refunded`. That includes one whose hold the source has lost.
+
+A transfer that had already ended stays so, a cancelled one too, even if the stopped region has lost its debit or credit.
+
+## What leaves no evidence for a third party
+
+- History that no other region saw raises no alarm. Only receipts witness it.
+- A region that votes twice without signing two chains of heads leaves no evidence. A region [abstains](../docs/operators/recovery.md) after a restore or a reboot, so that takes a rollback that hides both: of the machines' memory, of the disks together with their runtime markers, or with a false statement of an operator. The global messages between the diverged regions are then dropped with an error in the log, and their checkpoints stop until an alarm names a region. Resuming without one would let any region split the others' chains by claiming a divergence. Settlement continues, `ZledgerCheckpointStale` fires, and `audit watch` reports the differing checkpoints.
+- A rollback that a region admits has no evidence for a third party. If its leader has no current key, only the region itself has the alarm.
+- A gap in sequence numbers exactly between two ranges raises an alarm that only its finder can check, so other regions do not adopt it.
+- So does a wrong channel total, whose proof would be every channel batch since the previous head. Other regions decline to record a head that claims more than its dependencies supplied, and show it to the supplier. That raises the alarm once the region that showed the head has accepted its own chain, and after a restore or reboot once a checkpoint covers it. The others then raise it too, if the accused region's head contradicts the supplier's head that it presents itself. Checkpoints continue. The auditor reports both as an `alarm` finding for which either region may be at fault.
