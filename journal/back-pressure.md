@@ -111,3 +111,41 @@ binary was a dev build.
   dropped at its next wake-up. A handler that blocks its thread never saw the closed connection,
   because hyper polled both in one task.
 - A stream still holds about 25 MiB until its timeout, so one bank can keep 1.6 GiB in use.
+
+## The bound of each queue
+
+| Queue | Bound | At the bound |
+|---|---|---|
+| Requests in flight, and the leader's submissions | [The API's limits](../docs/banks/api.md) | 429 |
+| Replies that are not yet read | Their bytes, and their number; see [the API's limits](../docs/banks/api.md) | 429; the connection is closed |
+| Large ISO 20022 messages being parsed | 4, and 2 of one bank | Banks take turns |
+| Consensus: messages from one replica | 16 MiB | The connection is not read |
+| Leader: uncommitted blocks | 1, or 2 with `overlap_rounds` | Submissions wait, and form the next block |
+| Leader: incoming channel batches | 24 MiB of holds plus 4 s at the rate at which they are applied, and at most 48 MiB | The sender's window stays closed |
+| Leader: outgoing holds | The rate that its own drain pacer allows, and one window in 500 ms | They wait in the outbox |
+| Leader: a backlog that it loads during an outage | 256 MiB, while 2 GiB are available | The drain reads the rest from the outbox |
+| Leader: messages to followers that a commit does not need | 10 ms | Sent as one batch; at once if a commit is late |
+| Follower: channel batches that arrive ahead of their block | 32 MiB, for 10 s | The oldest are dropped, and arrive with their block |
+| Log writer | 32 MiB that are not yet durable | A follower drops appends; a leader stops committing |
+| Executor: blocks | 2 MiB | They wait in the log |
+| Feeds and statements | 4 pages are read and 4 encoded at a time. A stream is at most 5 pages ahead of its client | Reads take turns |
+| Id index | 16 unflushed memtables, and 56 whose flush a drain has postponed | Execution waits |
+| Uncached reads | 32 at a time | Banks take turns |
+| Snapshots | One at a time, in memory | The next is postponed |
+| Lookups in old blocks | 8 at a time, at low priority | Banks take turns |
+| Large old blocks without an [outline](../docs/contributors/storage.md), other regions' proofs, and backup pages | One at a time | 429 once too many wait |
+| Lines for standard error | 4 MiB | Dropped and counted |
+| Recorded credentials | 65,536 | The command is rejected |
+| Gateway: heads; signatures and routed messages | 64 MiB each | Dropped; superseded or retransmitted |
+| Gateway: messages from or to one region | 64 to 128 MiB | The session ends, and the next resumes from the cursors |
+| Executor: digests of all accounts, and queries for them | 64 MiB | Dropped and retransmitted |
+| Mirror: account changes; messages | 64 MiB each | Dropped; covered by a scan or retransmitted |
+| Mirror: a follower's account changes in a drain, which it encodes only afterwards or as the leader | 144 MiB, divided by the number of regions | The oldest are dropped, and covered by a scan |
+| Mirror: one region's pushed changes that await a checkpoint | 4 MiB | The oldest are dropped, and pulled again |
+| Mirror: changes pushed to one region | 128 KiB that may not have arrived | Not pushed; the region pulls them |
+| Heads to one region | A window of at least 32 KiB or one head, which grows while they meet no queue | A later head replaces them |
+| Missed checkpoints, to lagging regions | A rate of at least 32 kB/s and two checkpoints a second, which grows while heads meet no queue | They stay on disk |
+| Calls from other replicas and regions | 16,384 | Dropped; the caller times out |
+| Messages to one replica | 64 MiB | Dropped. Consensus retransmits, and a forwarded write ends as `outcome_unknown` |
+
+Leader changes, connection events and probe replies are limited only by their rate.

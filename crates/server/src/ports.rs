@@ -1,7 +1,7 @@
 //! The real clock, and the queues between a replica's threads.
 //!
 //! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
-//! dropped when that is exhausted. `docs/contributors/back-pressure.md` lists every queue and its
+//! dropped when that is exhausted. `journal/back-pressure.md` lists every queue and its
 //! bound.
 
 use std::sync::Arc;
