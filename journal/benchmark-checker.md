@@ -94,3 +94,11 @@ would hide a transfer that really was stuck.
 Polling every held transfer would add more requests than the load has. Because a channel resolves in
 order, the probe looks up only the oldest two samples per destination, all of one bank, in one
 request every 10 ms.
+
+## What the check of reads can miss
+
+Clients do not learn the position of an incoming credit, a release or a refund. So a read must equal some
+prefix of the region's own transfers plus some prefix of each channel, and no prefix may shrink. Every
+reported violation is real, and final balances are exact. The check of reads can miss one if several
+prefixes give the same balances, if a hot account has thousands of uncertain events, or if over 32
+requests lie between two contradicting replies.

@@ -141,3 +141,12 @@ A verdict from pairs of windows of 200 to 500 ms needs an off state without any 
 releases, data on the WAN and deferred work go on, and would slow the off windows and so flatter the result. It needs one control that
 stops all four in every region within about 20 ms, and resumes at the previous rate without a ramp. It also needs about 16 s on each side, which is
 three drains of 6 s; `repeat` gives those.
+
+## What the step `backlog` does and does not reproduce
+
+The step `backlog` stores in seconds what an outage stores in hours. To match a real outage, the run then
+waits until no replica has background work, and drops the history from the page cache before the heal.
+The live transfers pause during that wait, which idle replicas finish sooner, so follow it with a `run` step.
+On other hosts, that is the hook's `evict`, and the report has a warning without it. Hundreds of a backlog's holds share
+each millisecond, so only an outage in real time shows what their times cost. At protocol version
+1, a real outage leaves much smaller hold batches, and so drains more slowly than a `backlog`.

@@ -178,3 +178,40 @@ each batch, which were 120 ns per transfer in the profile above. The gain in lat
 | Keeping the release plans instead | The outcomes' boundaries and refusals are not known yet, and the sender needs the bytes anyway |
 
 A leader that is elected shortly before the heal, and the part of a backlog beyond the limit, still read the device. The leader's comparison of its plans afterwards now does too.
+
+## Definitions of the report's resource figures
+
+### Resource usage
+
+`leader` and `follower` in each phase come from `/proc`, through every replica's `/metrics`, and so need Linux. Figures per
+transfer divide all of a process's work, reads included, by the transfers that the region acknowledged
+plus its earlier holds that became final. The counts of read and write calls are `syscr` and `syscw`,
+which omit socket calls, waits and syncs. For all system calls, use `perf stat -e raw_syscalls:sys_enter`.
+
+### Cost of a drain
+
+```sh
+target/debug/zledger bench scenarios/drain-cost.toml [--server-binary OTHER_ZLEDGER]
+```
+
+For a local cluster on Linux, the summary and `drains` have what one credit plus one release costs a leader and a
+follower: CPU time by thread, bytes read from and written to the device, and bytes sent to peers and to other regions.
+Bytes hardly depend on other programs on the machine. CPU time rises with their load, so run both builds at the same time.
+
+| Field | Interval | Subtracts the rates of |
+|---|---|---|
+| `gross_cost` | From the heal to the end of the drain | Nothing. Use it without a live load |
+| `cost` | The same | The last `run` step of the outage. That includes the scrub and attempts to reconnect, which stop in a drain |
+| `deferred_cost` | The `run` steps directly after the drain | The `baseline`, or else the outage. It is complete if `deferred_work.background_work_seconds` is not `null` |
+
+`peer_sent_bytes` is what the thread `node` passes to write calls. Replicas that restart or change their role are omitted.
+
+### Where the time goes
+
+```sh
+checks/drain-profile/run target/release/zledger scenarios/small.toml --seed 7
+```
+
+This runs a scenario, and prints when half, 90% and all of the replicas had credited and released its backlog, and how long
+their threads were on a CPU, waited for one, or waited for the disk. The scenario needs one `heal`, one `drain` with the label `drain`,
+and every replica running from the heal until 2 s after the drain. The profiler samples 25 times a second, and so adds some load.
