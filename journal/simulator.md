@@ -157,3 +157,48 @@ Any change of a schedule redraws every seed's run, so a test that needs one of `
 
 Seed 13204315 with `--size 3x1 --lose-regions true` lost a committed entry after `RegionRollback`. That fault is meant only for copies that the record beside
 the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit. The fault now reads the key's record.
+
+## The phases after the liveness phase
+
+A third of the seeds
+   first run this phase with permanent faults: a minority stays down, and a link may stay broken. A deadline that
+   wrong clocks leave [undecidable](../docs/operators/time.md) may hold its channel until they are corrected, and checkpoints may stop
+   only if a region is isolated and another [abstains](../docs/operators/recovery.md).
+
+A seventh of the seeds then check a region of at least three voters with **slow replicas**, on a network without loss:
+
+| Fault | Condition |
+|---|---|
+| Every sync takes up to 4 s, on the leader first | The leader stays |
+| Every process runs for 5% of the time | The leader stays, unless the election timeout is shortened |
+| Only the leader is starved, or has a slow disk | It is replaced within 3 s |
+| The leader is killed while any set of disks takes 0.5 to 2 s a sync | A block commits within 20 syncs |
+
+Two seeds in 17 end with an **alarm** in an isolated region. Its operator resumes local writes, and the power fails. The region
+must record `StopLocalWrites` once, before any request, although its leaders are killed.
+
+With `--recovery-quorum`, the regions record a **recovery quorum** of 6, and a run ends with a power cut in a region of seven or more
+voters. Its last transfers are on a bare majority, of which one host stays down and up to two return from machine images. The others
+must be ready within 45 s, without an operator. `--inject third-machine-image` adds a third image, which loses transfers.
+
+## The faults and their shares
+
+| Area | Faults |
+|---|---|
+| Processes | Kill of one replica or any subset, also between two disk operations; pause; stall of one actor, such as the log writer; inputs shed at a full queue; any subset runs for 5 ms in each 100 |
+| Power | Loss on one machine or a whole region, also between two disk operations. It drops unsynced writes and the rejoin marker. One in eight also destroys a 4 KiB sector with unsynced writes in each file |
+| Disks | Syncs of 0.1 to 4 s on any subset, which block the actor that waits; failed sync; full disk; flipped bits in any file; wipe; restore of an old copy, with or without a reboot and the key's directory; a failing key directory; failed reads on any subset of a region; a reboot of a region with every data directory old, and another with the current ones; a restored disk that forms a majority with stale replicas; two such disks and a reboot of their region |
+| Regions | The loss of every disk, followed by a restore or a [readmission](../docs/operators/readmission.md). Half of those runs first roll the region back, so that an alarm, a closure and verdicts precede it. An eighth declare the loss and give verdicts, and an eighth lose two regions |
+| Members | Overlapping additions, removals, key rotations and leadership transfers |
+| Upgrades | Three seeds in eight start with release 0.3, a few of them with a ledger at protocol version 1 or 2. Machines are upgraded and downgraded, and the activation is requested at any time. In one of the three, a region keeps the older release |
+| Clocks | Steps of up to 48 hours in either direction, and time resets |
+| Network | Two-way and one-way partitions, loss, duplication, reordering and slow links |
+| Long outages | 4 or 24 hours. Timers then fire late to bound the cost, unless `--exact-timers` is given |
+
+Any number of replicas may be down at once. Disk faults stay within the
+[fault model](../docs/guarantees.md): a region has one corrupt, wiped or old log at a time, apart from failed reads,
+the rollback of every data directory, and a reboot with two restored disks. The operator runs the production [recovery](../docs/operators/recovery.md), and often
+abandons it midway: after a restore, after a power cut with dead hosts, if a voter is dead for good and no proven majority is left,
+and while the members of a region of 2 or 3 voters change. It accepts a possible loss only after a restore, or if hosts that missed the last
+recovery leave too few disks that count as intact. In the second case the checks permit no loss. A separate test requires such a region
+to recover by itself from a power loss or a corrupt disk alone.
