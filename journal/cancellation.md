@@ -198,3 +198,9 @@ The cost is one message of about 40 bytes for each recorded head, and up to a se
 - A cancelled hold still crosses the link, and counts toward the outbox's limit until then. It can also be
   the link's oldest hold.
 - A proof of `held` cannot exclude a cancellation while the channel has unresolved ones. The verifier reports that.
+
+## Holds from before the activation
+
+Activate it while the links work. Earlier versions cannot record a loss of blocks, so a region cancels and expires no
+hold until the destination has accepted a head of its current leader. If that preceded an outage, at most the last 255 holds
+from before the activation can be cancelled or expire. The others stay `held` until the link returns.
