@@ -157,3 +157,16 @@ That drain then took 5.2 and 4.2 s in two runs on a busy machine. In the mirror'
   60 s, and pulls are 3 s apart. Those in progress continue. The effect on the local p99 has not
   been measured by itself. The tables above are for writes at 25 MB/s; under load, holders now use the
   background budget ([replay-pacing.md](replay-pacing.md#the-seconds-after-a-drain)).
+
+## How a mirror serves the readable checkpoint
+
+Every replica has a *mirror* of the other regions' balances. The region's readable
+checkpoint advances once a majority of the voters has it, so it outlasts any minority's crash. A
+replica that lacks it forwards the read to one that has it, and copies the balances from their
+regions or, in an outage, from another replica. A region that missed changes of a cut-off region gets
+them from a third region: from its leader's memory, or after about ten checkpoints from its mirror.
+Mirrors store only changes that a checkpoint covers, which no valid restore discards.
+
+From protocol version 3, a replica that starts without the accounts of a region whose link is autonomous
+is not ready until it has them, so disks that are replaced one at a time keep a copy. It stops waiting
+if no replica answers for 12 s, or if other work defers the copy for 2 minutes.
