@@ -170,3 +170,7 @@ A transfer that had already ended stays so, a cancelled one too, even if the sto
 - A rollback that a region admits has no evidence for a third party. If its leader has no current key, only the region itself has the alarm.
 - A gap in sequence numbers exactly between two ranges raises an alarm that only its finder can check, so other regions do not adopt it.
 - So does a wrong channel total, whose proof would be every channel batch since the previous head. Other regions decline to record a head that claims more than its dependencies supplied, and show it to the supplier. That raises the alarm once the region that showed the head has accepted its own chain, and after a restore or reboot once a checkpoint covers it. The others then raise it too, if the accused region's head contradicts the supplier's head that it presents itself. Checkpoints continue. The auditor reports both as an `alarm` finding for which either region may be at fault.
+
+## Heads that retired keys signed
+
+A region that is rolled back to before a change of its members signs with retired keys. Those heads are never recorded, but count as evidence. If a removed replica leads it, that replica gets a session that any current member's session replaces. It carries only evidence, and after the alarm the decisions on the [open holds](../docs/operators/alarms.md) whose ids it names. A head that only removed replicas signed is ignored, because their hosts can start from old disks while the region has lost nothing. Those replicas are told of their removal, and then answer no client.

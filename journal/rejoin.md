@@ -257,3 +257,19 @@ passed, the middle thousand with member changes, with 383 double rollbacks and 4
 - A group of one cannot detect a rollback without its marker, and with it waits for an attestation.
 - Attestation is per disk. With `m = 1`, four of seven resume only when all four are attested.
 - The model copies whole logs and omits reads, markers and delayed requests. Only the tests cover those.
+
+## The three records that detect a rollback
+
+A replica compares its log with these records at each start:
+
+| Record | Written | Shows an old copy of the data directory |
+|---|---|---|
+| The rejoin marker, in `runtime_directory` | Before each acknowledgement | Until the next reboot |
+| `commit-index-LEDGER-REGION-INDEX`, beside the signing key | About every 50 ms, and synced every 2 s | Unless the key's directory is rolled back too, or the copy lacks only what the record had not stored |
+| `commit-index`, in the data directory | Likewise | No. It shows the loss of the log's end alone |
+
+Keep the key's directory writable and on another volume than the data, and out of the snapshots that you restore. The [status](../docs/operators/disk-faults.md) reports a shared volume, and a write that fails or lasts over 10 s. Neither stops the replica.
+
+A log that ends before the marker or `commit-index` makes the replica behind, and so does a directory of an earlier cluster. If only the record beside the key shows the rollback, `last_damage` says "an older copy". The replica then counts as after any [power loss](../docs/operators/disk-faults.md), but votes only for a log that reaches the recorded entry. So the region resumes by itself if a voter has that entry, and otherwise waits. If a majority's directories are old, it can lose what their records had not stored yet.
+
+To end that wait, stop the replicas, and put the current directories back. If those are gone, [restore the region](../docs/operators/recovery.md). A recovery and `--format new` each reset the record.

@@ -237,3 +237,58 @@ signal inside the call.
 Every read of an outbox was verified against the tree's root. From protocol version 4 on, an unsent hold batch has no leaf, and the leaf of one with a cancelled hold also covers its mask, so both would have been reported as damage.
 
 A second tree over the records would have needed a file, a start index, and a proof that it agrees with the state. Instead the replica keeps the hash of each such record in memory until the record is discarded. A start takes the hashes of the unsent batches and the masks from the state. For that, the state keeps a mask until its whole batch is resolved: it used to drop all masks with the last cancelled hold, which can be in the middle of a batch. Reader threads verify what they load for the gateway and the executor.
+
+## Each finding and its repair
+
+When a start, a read or the [scrub](../docs/operators/disk-faults.md) finds corruption, the replica stores the finding, and usually replaces its own
+process. The new process scans the whole log, and then acts:
+
+| Finding | Action | Meanwhile the replica |
+|---|---|---|
+| Damage to the last batch or its [copy](../docs/contributors/storage.md), at the start | Restores it from the other. Of a batch above 24 KiB, only the end may have a copy, and the rest needs a [log repair](../docs/operators/disk-faults.md) | Is unaffected |
+| A corrupt, truncated or missing log segment | [Repairs the log](../docs/operators/disk-faults.md) | Does not vote, lead or answer |
+| A damaged derived file or index, a damaged snapshot at the start, or one of them that is [stale, foreign or ahead of the log](../docs/contributors/storage.md) | Discards all derived data and executes the whole log | Votes, but does not answer |
+| A damaged snapshot, found by the scrub | Writes a new base, without a restart | Is unaffected |
+| A damaged index summary | Builds it again from the index | Is unaffected |
+| A damaged mirror layer | Fetches it again, without a restart | Forwards remote reads |
+| A log that ends before a [recorded commit index](../docs/operators/disk-faults.md) | Is *behind* | Does not count until it has rejoined |
+| One damaged identity file | Rewrites it from the other | Is unaffected |
+| Two intact identity files that differ | Keeps the findings of both | Acts on those |
+| Two damaged identity files | Rebuilds the derived data, and is *behind*. A quarantine stays | Does not count until it has rejoined |
+| An unreadable identity, or end of the log | [Waits](../docs/operators/disk-faults.md), and overwrites neither | Does not vote, lead or answer |
+| A directory with neither an identity nor a log, or a missing one | Changes nothing, exits, and prints the `--format replacement` command | |
+| A block with valid checksums that contradicts the header chain, a head that differs from the certified one, or a committed block that differs from the leader's | Is [quarantined](../docs/operators/disk-faults.md) | Does not vote, lead or answer |
+| A failed write or sync | Exits with status 74, and [stays stopped](../docs/operators/disk-faults.md) | |
+| A full disk | [Waits for space](../docs/operators/disk-faults.md) | Does not vote, lead or answer |
+
+Other data that cannot be read is repaired like corrupt data, unless the cause is a lack of memory or descriptors. A file that the running replica may not open is reported in `last_damage`, for the operator to correct. Every block that is read from the disk is hashed and compared with the header tree before its events are used or a backup copies it from the running replica. After every start, a replica answers no client and looks up no id until a certified head has confirmed its execution of the stored log. That takes until the next signing point: at most 250 ms under load, and a few seconds in an idle region.
+
+A replica that is *behind* has lost something that it acknowledged. It stores that fact, so that a reboot does not erase it, and counts toward no quorum until it has caught up through a new entry.
+
+## The steps of a log repair
+
+1. A sector with one flipped bit is corrected from its checksum.
+2. The segments from the first damaged one on are renamed to `damaged-log-*`, and their intact entries are copied to new segments.
+3. Each gap is filled from any peer that has it. No leader is needed, and a replica under repair serves its own intact entries. It finds its peers in the member sets that are stored next to its keys. So every replica of a region may be damaged at once, in different places.
+4. The damaged segments are removed only when the new ones are complete. A crash before that starts over.
+
+A repaired replica counts as before, unless the end of its log was damaged and it cannot show, by the rejoin marker, that it lost nothing acknowledged. It is then behind. So is one that gives up a gap which a leader, or a proven half of a region without a leader, cannot fill. Otherwise, if no peer has a missing committed entry, the replica keeps its files, stays out, and names the entries in `waiting_for`.
+
+A repair that leaves the replica behind keeps the damaged segments as `retained-*`. The rejoin removes them if the new log has the entry that is [recorded beside the key](../docs/operators/disk-faults.md), and no recovery or election after a power loss follows that entry. Otherwise they may be the only copy of some blocks. The replica then creates `retained-permanently`, reports that in `last_damage`, and never removes them. `backup create --from-disk` reads them. Remove `retained-*` yourself once `zledger audit verify-receipt` has accepted the banks' receipts against the running region.
+
+A gap lasts until the next known start of a record, which is at most the end of the write batch. The repair needs free space for a second copy of the segments from the first damaged one on. Its scan, and a rebuild of derived data, take time in proportion to the history.
+
+## What the scrub derives again
+
+Each replica verifies the checksums of its log, derived files, index, snapshot, mirror and identity in the background. It also hashes every block's events again, and compares the result with the header chain and the header tree. It reads [`scrub_bytes_per_second`](../docs/operators/configuration.md), or as much more as a pass needs to end within five days. Hashing a block is charged as 2.5 KiB, plus 64 bytes per event. A pass begins 10 s after the previous one. Its position is stored after each 64 KiB, so a restart continues it, and the next pass then follows at once. The scrub yields to snapshots, index merges and, [for a limited time](../docs/contributors/storage.md), a drain. It reads through the page cache, so it sees damage on the device only once the pages are evicted.
+
+Valid checksums do not show foreign or edited bytes inside a file, so each pass also derives these again. A difference is damage, and the derived data is rebuilt. Of [archived](../docs/operators/archive.md) blocks, a pass takes a sixteenth.
+
+| Data | From |
+|---|---|
+| The id index, with its filters | The verified blocks, through a keyed sum over all pairs |
+| The activity index with its search tree and flow tables, the resolutions of holds and the received outcomes | The verified blocks |
+| Channel batches, checkpoints and the nodes of their trees | The roots |
+| The snapshot of a region's only voter, once after each start | An execution of the whole log, which needs the memory of the accounts a second time. If the blocks get other results, the replica is quarantined |
+
+Until a pass reaches a deliberate edit, the replica can pay a resend again or misstate a statement. After such a finding, [replay the region](../docs/auditors/auditing.md), which reports an id that was used twice.

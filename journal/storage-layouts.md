@@ -235,3 +235,71 @@ The mirror's scans do not wait, and a reader of a feed or a statement advances t
 
 A removed file is freed at about 16 MiB/s, because one large discard can block the device. Its space counts as used until
 then, but removed files never hold more than a sixteenth of the free space.
+
+## State roots
+
+From protocol version 4, a region certifies a [root of its state](../docs/formats.md) after `state_root_interval` transfers, hourly, and on request.
+A large backlog limits that to every six hours, and a drain postpones it until its [deferred work](../docs/contributors/storage.md) has the whole budget.
+
+1. The leader proposes `CaptureState`. Execution only shares its account pages.
+2. Each replica hashes them in the background, and sends the leader a signature of its root.
+3. The leader records a majority's root in a block. A replica whose own root differs is [quarantined](../docs/operators/disk-faults.md).
+
+A root covers the history through the *sections* in `derived-sections`. Each has the hashes of the log entries and of the results of about 128 KiB of
+blocks. They are built in the background, so the first root after an upgrade waits until the whole log has been read.
+
+## Installing a snapshot
+
+A replica that is behind and has no snapshot executes no history if its region has a state root. The region certifies a fresh one, and the replica copies from all followers:
+
+| Phase | Copies | After a restart |
+|---|---|---|
+| State | The accounts, the remaining state and the open hold batches. The peers retain them until 15 s after the last request | Starts over |
+| History | Checkpoints, outcome batches, and each section with its results and entries. Entries come from its own log or the archive if they are there. It builds the id index from them | Resumes, and repeats about 50 MiB |
+
+Every part is verified against the root, and a wrong one is requested from another peer. Each follower supplies up to three times
+its background budget. The replica executes the log instead if three attempts get no state, or if its peers refuse the history.
+The activity index is built afterwards.
+
+## Release plans
+
+From protocol version 4, while a channel has at least 50,000 unresolved holds, the leader adds a `ReleasePlan` to each outcome batch.
+It has the count and the sum of each payer's released holds, the refused transfers, and the location of the next hold. That takes
+about 5 bytes of log for each transfer, and no follower reads its outbox in the drain.
+
+A plan is one of the inputs that execution takes on the leader's word, like a new id or the transfer of a cancellation.
+
+| Step | Check | If it fails |
+|---|---|---|
+| The leader builds it | Each hold batch is proven against the channel's root, which is in memory | It proposes nothing, and restarts to repair its files |
+| Every replica executes it | The payers' `held` and the banks' counters cover it, and the next hold's location is possible | Execution reads the outbox instead, and logs an error |
+| Every replica compares it, after the drain | It equals the plan of the replica's own outbox | [`ZledgerWrongReleasePlan`](../docs/operators/runbook.md). The replica keeps running |
+
+A snapshot waits for the comparison of the plans up to its height. So their holds are not yet discarded, and a restart omits none.
+Outcomes whose money a wrong plan has already released are ignored, which stalls their channel.
+
+## Every file
+
+| Files | Type | Contents |
+|---|---|---|
+| `log-SEQUENCE`, `log-SEQUENCE-FIRST_INDEX` | `Log` | Open and closed segments: Raft entries and hard state |
+| `identity`, `identity.copy` | | The replica that owns the directory, and [its condition](../docs/contributors/storage.md) |
+| `commit-index` | | An index up to which the log was committed and durable. It stays unchanged while the replica is behind after a loss |
+| `epoch`, `epoch.copy` | | The record of the last [recovery](../docs/operators/recovery.md). A replica that lacks the one that its identity names is sealed |
+| `missing-commit` | | A copy of the record beside the signing key, from the start at which it shows a rollback until the replica has rejoined |
+| `creation-time` | | The time of the first block, which [identifies the cluster](../docs/operators/disk-faults.md) during a log repair |
+| `region-time` | | The last confirmed time, or the one that contradicts the clocks, for a [restart](../docs/operators/time.md). A damaged one is ignored |
+| `damaged-log-*`, `repair-*` | `LogRepair` | Present only during a [log repair](../docs/operators/disk-faults.md) |
+| `retained-*` | `LogRepair` | The segments before a repair that may have dropped entries, [until they are superseded](../docs/operators/disk-faults.md) |
+| `log-start`, `log-start.copy` | `LogStart` | Where the local log begins after [archiving](../docs/contributors/storage.md), with the earlier terms and the last change of members. A start fails while both are unreadable |
+| `installation` | | The progress of an [installation](../docs/contributors/storage.md) |
+| `quarantined` | | Empty. Keeps a [quarantine](../docs/operators/disk-faults.md) if both identity files are damaged |
+| `wrong-release-plan` | | The first [release plan](../docs/contributors/storage.md) that differed from the outbox |
+| `derived-scrub-position` | | The position of an unfinished [scrub](../docs/operators/disk-faults.md) pass |
+| `derived-activity-*` | | The [index of feeds and statements](../docs/contributors/storage.md) |
+| `mirror-*` | | The other regions' balances |
+| `NAME` | `ArrayFile`, `TreeFile` | Fixed-size items; Merkle tree nodes |
+| `NAME`, `NAME.offsets` | `RecordFile` | Variable-size records |
+| `NAME.manifest`, `NAME.run-ID`, `NAME.summary*` | `Index` | A multimap from 64-bit keys to 64-bit values |
+| `snapshot-HEIGHT` | `SnapshotWriter` | A base [snapshot](../docs/contributors/storage.md), and at most one delta from it |
+| `*.tmp` | | Unfinished files, replaced on their next use |
