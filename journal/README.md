@@ -126,5 +126,6 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 ## Code and documentation
 
 - [Code structure](code-structure.md)
+- [The length of the manual](manual.md)
 - [Library assumptions](library-assumptions.md)
 - [Unreleased work on speed and features](unreleased-work.md)
