@@ -172,7 +172,7 @@ because its entry need not be committed. 14 process tests had erased only a data
 
 ## The end of resumed local writes
 
-[A possible loss ends resumed local writes](bug-005-second-rollback.md). The executor found it in the entries' terms and contexts,
+[A possible loss ends resumed local writes](bugs/bug-005-second-rollback.md). The executor found it in the entries' terms and contexts,
 and cleared the flag outside `Ledger::execute`. A state root covers the flag, so nobody who had only the blocks could recompute one.
 
 | Option | Verdict |
@@ -193,8 +193,8 @@ the operator of such a region resumes once more.
 
 ## The checks of a following backup
 
-`follow` was written beside two fixes of `create`, and had neither: it copied from [a URL of another region](bug-261-backup-of-another-region.md),
-and never read [its earlier files](bug-109-incremental-backup-over-damage.md) again. Both commands now share one source, which asks a replica for
+`follow` was written beside two fixes of `create`, and had neither: it copied from [a URL of another region](bugs/bug-261-backup-of-another-region.md),
+and never read [its earlier files](bugs/bug-109-incremental-backup-over-damage.md) again. Both commands now share one source, which asks a replica for
 its region before each step. A wrong URL is skipped with a warning, because exiting would stop the backup over one entry of a file.
 
 The follower verifies 256 MiB when it starts, and then one file and its tail every 5 s, which is at most about 7 MB/s. A damaged file ends it,

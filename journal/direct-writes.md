@@ -39,7 +39,7 @@ was 8 MiB on the test machine. The gain was measured by itself only in the probe
 
 ## Small commits
 
-The [copy of the log's end](bug-198-torn-physical-sector.md) made a commit two direct writes, one after the other.
+The [copy of the log's end](bugs/bug-198-torn-physical-sector.md) made a commit two direct writes, one after the other.
 The probe of [log-store.md](log-store.md#writing-a-slice-once) wrote 1 kB and a copy of 2.5 kB. The p50 and
 p99 of a quorum's round, in us, in three runs:
 

@@ -130,7 +130,7 @@ After a fork of the keys, each honest region's cuts had a head that the other co
 checkpoints stopped. Admitting that head unverified would put it into an honest region's checkpoint,
 which the auditor would then blame on that region. An entry with such a head of a stopped region now
 counts as a divergence, and entries above a base omit stopped regions. A head that an earlier set of the
-known chain signed [is admitted](bug-187-member-change-in-a-stopped-region.md).
+known chain signed [is admitted](bugs/bug-187-member-change-in-a-stopped-region.md).
 
 ## A double vote without evidence
 

@@ -120,7 +120,7 @@ the time of 3 s ago, so the time is late until the next sample, as the bound req
 
 ## Pauses and restarts
 
-Release 0.3.0 had patched the handling of a paused machine three times ([bug 229](bug-229-suspended-machine.md)), and four
+Release 0.3.0 had patched the handling of a paused machine three times ([bug 229](bugs/bug-229-suspended-machine.md)), and four
 cases remained. They had three causes.
 
 | Case | Cause |
@@ -134,7 +134,7 @@ cases remained. They had three causes.
 
 | Option | Verdict |
 |---|---|
-| Trust a majority of the wall clocks, and stop a replica outside a bound | Simplest, and brings back [bug 55](bug-055-majority-of-clocks-ahead.md) |
+| Trust a majority of the wall clocks, and stop a replica outside a bound | Simplest, and brings back [bug 55](bugs/bug-055-majority-of-clocks-ahead.md) |
 | A new clock: each voter reports its wall clock and its own offset, never copies one, and a majority must agree on both | Not built. With three of seven paused and one rebooted, no majority agrees on both, although every wall clock is right. It needs the rule below too, and the exchange with 0.3 voters for a rolling upgrade |
 | Drop every older round once a majority has answered a new one | Not built. With one wrong clock and one slow voter of three, the time would pause until the slow reply, every second |
 | Drop the older rounds that do not predict the new wall clocks | Rejected on paper: a voter that answers an old request after the pause is predicted correctly, and keeps that round. `late_reply_to_an_old_request_revives_no_round_from_before_a_pause` has the case |
@@ -181,8 +181,8 @@ wait needs clocks that disagree, two regions that disagree without a third, or a
 ## Drain limits
 
 A limit ended at a ledger time. It therefore ended early when clocks that were behind were corrected, and needed two timers in each
-replica's memory for the periods in which that time stands still (bugs [235](bug-235-limits-and-wall-clocks.md) and
-[273](bug-273-slow-drain-starved-by-leader-changes.md)). A restart lost both: an ended limit came back, and a slow drain never earned a parcel.
+replica's memory for the periods in which that time stands still (bugs [235](bugs/bug-235-limits-and-wall-clocks.md) and
+[273](bugs/bug-273-slow-drain-starved-by-leader-changes.md)). A restart lost both: an ended limit came back, and a slow drain never earned a parcel.
 
 From protocol version 4 on, the state has each limit's remaining duration, and the time since its channel last delivered. While a limit
 exists, the leader records its elapsed monotonic time every 250 ms. Both timers are gone, also before the activation, where a limit is

@@ -79,7 +79,7 @@ A fixed 1,232 bytes would also fit every path, but needs 14% more packets. It wa
 ## Remaining limits
 
 - A device with 4 KiB physical sectors rewrites acknowledged neighbors of the last log sector, and a
-  power cut could destroy them. That is [fixed](bug-198-torn-physical-sector.md).
-- An established connection between replicas outlived the expiry of its certificates. That is [fixed](bug-127-connections-outlive-certificates.md).
+  power cut could destroy them. That is [fixed](bugs/bug-198-torn-physical-sector.md).
+- An established connection between replicas outlived the expiry of its certificates. That is [fixed](bugs/bug-127-connections-outlive-certificates.md).
 - Linux silently limits the UDP buffers to `net.core.rmem_max`.
 - A kill inside a key rotation can leave a temporary file of mode 0600 with the keys.

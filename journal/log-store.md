@@ -80,7 +80,7 @@ A dedicated host still fills at the writer's pace. With one log on the device, t
 
 ## Writing a slice once
 
-Since [bug 198](bug-198-torn-physical-sector.md), each batch was also copied to a slot. A drained transfer cost a follower 84 written bytes, of which about 20 were not log.
+Since [bug 198](bugs/bug-198-torn-physical-sector.md), each batch was also copied to a slot. A drained transfer cost a follower 84 written bytes, of which about 20 were not log.
 
 **One write and one sync cannot keep the guarantee.** A batch with a hole is then the same on disk whether a power loss tore it or it was zeroed after its acknowledgement. The acknowledgement needs either a second copy, or a record that is written after the batch is durable.
 

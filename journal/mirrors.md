@@ -61,7 +61,7 @@ time is for all replicas on one thread. Disk figures are for one holder.
 
 ## Holders that are down, and origins that are cut off
 
-Both decisions of this section were later reversed: see [refused remote reads](bug-068-refused-remote-reads.md).
+Both decisions of this section were later reversed: see [refused remote reads](bugs/bug-068-refused-remote-reads.md).
 
 At first replicas 0 to 2 were the only holders, so two of them down froze remote reads although five
 of seven replicas ran. A cut-off origin whose head no majority of holders had froze them too.

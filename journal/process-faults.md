@@ -69,7 +69,7 @@ scenario measures that.
   that is autonomous or backlogged got a head for every seal, although no parcel waited for most of
   them. Such heads now go at most every 250 ms. The first version also skipped heads that only a third
   region needed, and finality rose from 240 to 365 ms in the gateway's test: that region relayed the
-  head before the origin had proven it. The 1 Mbit/s case [runs again](bug-096-weakened-checks.md).
+  head before the origin had proven it. The 1 Mbit/s case [runs again](bugs/bug-096-weakened-checks.md).
 - **A link that flaps every 3 s stalls the drain until a flush.** Each relapse lengthens the hold-down
   beyond the 3 s that the link is up. With the default `flush_age_ms` the drain stood still for up to
   four cycles, until its oldest hold was 30 s old, and then finished within two. That is the

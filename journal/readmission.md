@@ -134,7 +134,7 @@ global consensus. The model of the first design is in the history of the same fi
 
 ## After a closure
 
-The first design assumed that a stopped channel's holds stay open. Since protocol version 3 they [end by final heads](bug-066-holds-after-alarm.md),
+The first design assumed that a stopped channel's holds stay open. Since protocol version 3 they [end by final heads](bugs/bug-066-holds-after-alarm.md),
 outside the outcome stream. The rolled-back chain refunds its own holds, and the peer records nothing of that. A readmission from the backup found
 such a hold open and delivered it: the bank was told `refunded`, and the payee was credited. `models/readmission/closure.rs` adds the rolled-back
 chain, both closures and verdicts to the model, with cancellations, and finds that payment.

@@ -219,7 +219,7 @@ keeps it until its promotion.
 Of the next 4,500 seeds, 2100695 and 2200546 (with `--change-members true`) had a transfer in the chain
 whose only reply said that nothing was changed. Both duplicate messages. A copy of a
 forwarded submission was ordered after a bank's limit had refused the first, as a
-[later trace](bug-097-unexplained-failures.md) confirmed. The leader now decides each submission once. Seeds `2300000..2303000` then
+[later trace](bugs/bug-097-unexplained-failures.md) confirmed. The leader now decides each submission once. Seeds `2300000..2303000` then
 passed, the middle thousand with member changes, with 383 double rollbacks and 4,006 attestations.
 
 ## Verification

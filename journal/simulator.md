@@ -75,7 +75,7 @@ The two exemptions above are gone: a write over a dead link is excused only if t
 That failure, seed 9101906, is the simulator's client and not the ledger. Its region ends with one member
 and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
 takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
-client was [corrected later](bug-096-weakened-checks.md).
+client was [corrected later](bugs/bug-096-weakened-checks.md).
 
 ## Four failures in 32000000..32010000
 

@@ -86,8 +86,8 @@ nothing more. The alert is that of any stopped replica.
 
 ## An unreadable sector is unknown, not lost
 
-Release 0.3 had patched read errors twice ([249](bug-249-unreadable-file-overwritten-in-place.md),
-[271](bug-271-read-errors-erased-the-log.md)), and still wrote after a failed read in three places. It wrote the older slot
+Release 0.3 had patched read errors twice ([249](bugs/bug-249-unreadable-file-overwritten-in-place.md),
+[271](bugs/bug-271-read-errors-erased-the-log.md)), and still wrote after a failed read in three places. It wrote the older slot
 over an unreadable sector, which destroyed a batch that exceeds its slot. It replaced two unreadable identities with one
 that says "behind". And it gave up an unreadable end of the log at any leader's first reply, or after 60 s. A fault of a few
 seconds on a majority therefore needed a restore.
@@ -128,7 +128,7 @@ also keeps some that are useless, as after an ordinary power cut, and the operat
 ## A commit index beside the signing key
 
 With every data directory rolled back and the hosts rebooted, a cut-off region lost transfers and reported nothing
-([8](bug-008-cut-off-region-rolled-back.md)). That entry rejected a counter outside the directory, because it is restored with the
+([8](bugs/bug-008-cut-off-region-rolled-back.md)). That entry rejected a counter outside the directory, because it is restored with the
 host. That holds for images of whole machines, but not for the commoner restore of a data volume.
 
 A thread of its own writes the record, so the commit path has no new write or sync. The first version used the maintenance

@@ -7,7 +7,7 @@
 1. The pacer settled where several percent of local requests were slow, by any amount, so its set point could
    not hold a p99. It started at five times its floor, and learned the latency at the floor as normal.
 2. The kernel read a cold outbox ahead by 8 MiB, on seven replicas at once, and the logs' syncs waited for that.
-   The [unreleased work](unreleased-work.md) had isolated this.
+   The [unreleased work](../unreleased-work.md) had isolated this.
 
 **Fix.** The pacer starts at its floor, and has a budget of slow requests: 0.5% of all, of which at most ten are
 saved up. It increases only while the budget is not negative. A window of the last 2,000 requests was rejected by

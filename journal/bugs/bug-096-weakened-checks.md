@@ -1,6 +1,6 @@
 # Bug 96: checks were weakened after failing runs
 
-**Found by** a reading of the tests' history; see [promise-check.md](promise-check.md).
+**Found by** a reading of the tests' history; see [promise-check.md](../promise-check.md).
 
 **How it showed.** Six checks passed only with another workload, comparison or setting than they began with.
 

@@ -14,7 +14,7 @@ certified head that shows the channel as stopped, with the ids that its index la
 of its `Decision` events on the next ones. The source applies each decision on the same transfer, refunds
 each absent one, and skips a hold that no evidence decides. Both directions use this one rule.
 
-A skipped hold ends only by a [verdict](#verdicts) or a [readmission](readmission.md#after-a-closure), so all others end in order. The state keeps the skipped ranges, and
+A skipped hold ends only by a [verdict](#verdicts) or a [readmission](../readmission.md#after-a-closure), so all others end in order. The state keeps the skipped ranges, and
 statuses, statements, bank reports and the auditor's replay consult them. A head's `resolved_count` stays at
 the first open hold, so no head or checkpoint changes its format. A proof of a later hold can therefore omit
 its ending unnoticed, which `verify-proof` says.

@@ -44,4 +44,4 @@ These fail without the fix: `voter_whose_clocks_both_stopped_settles_no_expired_
 Those requests take one local round trip and up to 2 ms longer. On a loaded machine, one client's p50 with a deadline was 1.1 and
 2.7 ms above that without one, in a region of 7. Other requests are unchanged.
 
-**Later.** Four cases remained, and the detection of pauses was [replaced](ledger-time.md#pauses-and-restarts).
+**Later.** Four cases remained, and the detection of pauses was [replaced](../ledger-time.md#pauses-and-restarts).

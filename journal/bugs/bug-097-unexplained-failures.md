@@ -4,7 +4,7 @@
 
 **Found by** repeated runs of `restored_region_is_no_part_of_a_global_majority_until_the_others_meet`.
 
-**How it showed.** It failed early in 2 of about 410 runs. [One failure](backup.md#two-races-in-the-test-of-an-abstention)
+**How it showed.** It failed early in 2 of about 410 runs. [One failure](../backup.md#two-races-in-the-test-of-an-abstention)
 was a race in the test, and was fixed. The other's output was not kept.
 
 **Result.** The unchanged test passed 60 of 60 runs, ten at a time, on 32 cores at a load average of 45 to
@@ -20,7 +20,7 @@ stays unknown. It may be the same race, but 226 runs cannot exclude a rate of 1 
   duplicate of it 391 or 251 ms later. Both pass on that commit with only d02715a applied, which decides each
   submission once.
 - **`added_bank_works_in_every_region_under_load`** passed 413 of 413 runs on commit 79748e2, under the same
-  load, in addition to those in [process-faults](process-faults.md). Its one failure stays unexplained.
+  load, in addition to those in [process-faults](../process-faults.md). Its one failure stays unexplained.
 
 ## Failures on an overloaded machine
 
@@ -36,7 +36,7 @@ a load average of about 80, and none was changed.
 The first was tried again on real processes, with three regions and 24 busy loops on two cores, and links that were
 up for 3 s and down for 4 s. About half of the windows got a session, and the longest time without one was 16 s.
 Without the loops, every window got one. So a shortage of CPU does delay sessions, but the 56 s did not recur. Nothing
-was changed: a dialler [pauses on purpose](narrow-links.md) while its timers are late, and holds only wait.
+was changed: a dialler [pauses on purpose](../narrow-links.md) while its timers are late, and holds only wait.
 
 `paused_leaders_do_not_stall_a_drain_at_one_megabit` failed in that way once more, at a load average of about 90. The drain
 was at 51% when the test first saw 5%, and had ended before the third fault. The product did nothing wrong: the test's

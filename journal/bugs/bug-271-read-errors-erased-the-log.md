@@ -36,7 +36,7 @@ restored from its disks.
 sector and the newer slot are unreadable while the older slot is readable, the start writes the older copy over that
 sector. The replica is then behind, so the batch is lost only if no peer has it. Leaving the sector alone would lose the
 earlier batches in it when a power cut did destroy both. A fix must apply the older copy in memory during the repair, and
-was not attempted then. [It was built later](storage-faults.md#an-unreadable-sector-is-unknown-not-lost), and the 60 s limit removed.
+was not attempted then. [It was built later](../storage-faults.md#an-unreadable-sector-is-unknown-not-lost), and the 60 s limit removed.
 
 **Tests.** `transient_read_errors_in_every_log_need_no_operator`,
 `log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestation` and

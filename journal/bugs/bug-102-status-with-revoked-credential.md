@@ -1,6 +1,6 @@
 # `status` reported a lost quorum to a revoked credential
 
-**Found by** the [unreleased work](unreleased-work.md), which did not fix it.
+**Found by** the [unreleased work](../unreleased-work.md), which did not fix it.
 
 **Symptom.** With a revoked credential, `status` said that no replica answers and that all are down, under
 `ZledgerQuorumLost`, although the region was healthy.

@@ -1,6 +1,6 @@
 # `admin bank set` and `server --check` passed unusable settings
 
-**Found by** the [unreleased work](unreleased-work.md), and again by a review of it.
+**Found by** the [unreleased work](../unreleased-work.md), and again by a review of it.
 
 **Symptom.** `admin bank set` accepted a default account in another currency, or one that does not exist,
 without a word. `server --check` passed with an expired certificate authority, although no OpenSSL client

@@ -20,6 +20,6 @@ Considered and rejected:
 The evidence that survives is with the clients: `audit verify-receipt --cluster` reports a lost
 receipt, and so does a watcher that reached the region during the outage. Both were confirmed on this case.
 
-A rollback of the data directories alone [is now detected](storage-faults.md#a-commit-index-beside-the-signing-key).
+A rollback of the data directories alone [is now detected](../storage-faults.md#a-commit-index-beside-the-signing-key).
 
 **Expected failure.** `double_rollback::rollback_of_every_whole_machine_loses_no_transfer`.

@@ -31,4 +31,4 @@ was expected to fail before.
 records the end would prevent that, but changes the chain's format, and was not tried.
 `restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time` is expected to fail.
 
-**Later.** At protocol version 4, limits [count down in the log](ledger-time.md#drain-limits), and that test passes.
+**Later.** At protocol version 4, limits [count down in the log](../ledger-time.md#drain-limits), and that test passes.

@@ -1,6 +1,6 @@
 # A power cut that destroys a physical sector damages acknowledged entries
 
-**Found by** a review of the [assumptions about the disk](library-assumptions.md). It was reproduced on
+**Found by** a review of the [assumptions about the disk](../library-assumptions.md). It was reproduced on
 `MemoryDisk` and by overwriting files, not on a device.
 
 **Symptom.** The last 4 KiB of the log become garbage, as on a device without power-loss protection that is
@@ -12,7 +12,7 @@ harm no other 512-byte sector.
 
 **Fix.** Each batch is also written to one of two slots at the end of the active segment's file, with the earlier
 bytes of its first physical sector. One sync covers both writes. A start restores the stream from the latest
-complete copy. [docs/contributors/storage.md](../docs/contributors/storage.md#the-copy-of-the-logs-end) has the format.
+complete copy. [docs/contributors/storage.md](../../docs/contributors/storage.md#the-copy-of-the-logs-end) has the format.
 
 | Design | Verdict |
 |---|---|

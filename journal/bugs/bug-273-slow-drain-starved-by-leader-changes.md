@@ -18,4 +18,4 @@ within each parcel's period, the parcel still waits, at most until the limit end
 `slow_drain_advances_across_restarts_from_newer_snapshots` is expected to fail. A fix needs the time of the last delivery
 in the snapshot, which is a change of format, and was not tried.
 
-**Later.** At protocol version 4, the idle time is [in the replicated state](ledger-time.md#drain-limits), and that test passes.
+**Later.** At protocol version 4, the idle time is [in the replicated state](../ledger-time.md#drain-limits), and that test passes.

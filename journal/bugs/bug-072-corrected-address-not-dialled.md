@@ -9,7 +9,7 @@ each authenticated connection.
 
 **Fix.** The announced address comes first. The set keeps the first one, because a change of it would
 need a new execution rule. `[[peers]]` and `wan_addresses` override a wrong `api_url` or `wan_address`.
-[The guide](../docs/operators/membership.md#correcting-an-address) has the steps, and
+[The guide](../../docs/operators/membership.md#correcting-an-address) has the steps, and
 `configured_wan_address_overrides_a_wrongly_recorded_one` follows those for `wan_address`.
 
 **Test.** `deployment_guide::procedures::replacement_survives_a_mistyped_url_and_a_corrected_address`.

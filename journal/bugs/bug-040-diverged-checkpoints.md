@@ -16,4 +16,4 @@ nothing with `va`. The script that showed the bug times out while it waits for t
 checkpoint. The same holds for `fra`. Signed votes would only give evidence afterwards, which the heads
 already do. Prevention takes four regions, or no checkpoint during any outage.
 `alarms::region_that_hides_its_fork_cannot_split_the_checkpoints` is expected to fail. The honest regions
-[name the faulty one and resume](fork-detection.md#diverged-checkpoints) when they meet.
+[name the faulty one and resume](../fork-detection.md#diverged-checkpoints) when they meet.
