@@ -86,3 +86,10 @@ The simulated operator passed that only after a restore. The product was right t
 | Let the operator accept every demand | Rejected: it would hide a command that declares a loss without cause |
 | Accept it only if late joins explain the demand and the command lists no lost commit, and do not tell the checker | Chosen. `scripts/second_recovery.rs` timed out before, and now shows that nothing is lost with 3 and 5 voters |
 | Store that the disk was intact at the join, and count it in a recovery | Not built. It would spare the operator the option and the chain a record of a possible loss, but needs a new state in the identity file and in the model |
+
+Seeds 14001221, 14001275 and 14002931 had the same cause. Two others recovered a region that had never had a leader (`scripts/initial_recovery.rs`):
+
+- In 14002569, two new disks had not heard from every voter, and so counted as behind. The operator now accepts the loss above height 0 too.
+- In 14002513, the recovered region abstained while another was isolated, as the manual says. The checker still expected checkpoints: it ignored
+  recoveries before the first payload, which the product does only for elections. The product's rule stays, because an empty base can follow
+  the loss of every disk, and so of a vote.

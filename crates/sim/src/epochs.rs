@@ -219,16 +219,18 @@ impl World {
     }
 
     /// Returns whether the refusal `cause` is due only to intact disks that count as behind, because
-    /// their replicas have joined an epoch late. The operator then accepts the possible loss, once
-    /// no host is retired. The checker is not told, and so permits none.
-    fn is_refused_for_late_voters(&self, region: RegionId, cause: &str) -> bool {
+    /// the region is new or their replicas have joined an epoch late. The operator then accepts the
+    /// possible loss. The checker is not told, and so permits none.
+    fn is_refused_for_intact_disks(&self, region: RegionId, cause: &str) -> bool {
         let voters = self.list_voters(region);
         let is_counted =
             |&&it: &&Address| self.is_disk_intact(it) && !self.machines[it].is_joining_epoch;
+        // A retired host with a longer log would be quarantined, so the operator waits for it.
+        let has_late_voters = 2 * voters.iter().filter(is_counted).count() < voters.len()
+            && self.list_replicas(region).all(|it| !self.machines[it].is_retired);
         let mut findings = cause.lines().filter(|line| line.starts_with("  "));
         findings.all(|line| line.contains("too few disks are intact"))
-            && 2 * voters.iter().filter(is_counted).count() < voters.len()
-            && self.list_replicas(region).all(|it| !self.machines[it].is_retired)
+            && (has_late_voters || self.checker.get_height(region) == 0)
     }
 
     /// The operator states that no disk was restored undetectably, and so waits while that is false
@@ -275,7 +277,7 @@ impl World {
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");
                 let height = cause.rsplit_once("--accept-loss-above ").map(|it| it.1.parse().ok());
-                if recovery.is_restored || self.is_refused_for_late_voters(region, &cause) {
+                if recovery.is_restored || self.is_refused_for_intact_disks(region, &cause) {
                     recovery.accepted_loss_height = height.flatten();
                 }
             }

@@ -11,17 +11,19 @@ use zledger_types::{Command, Control, RegionId};
 use super::Checker;
 
 impl Checker {
-    /// Returns whether `region` had an unproven election or a recovery after its first block with a payload, and
-    /// above its head in the latest checkpoint that it knows.
+    /// Returns whether `region` had a recovery, or an unproven election after its first block with a
+    /// payload, above its head in the latest checkpoint that it knows.
     pub fn may_have_lost_vote(&self, region: RegionId) -> bool {
         let chain = &self.chains[region.index()];
         let checkpoint = self.get_checkpoint(chain.checkpoint_tree.size());
         let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(region));
-        let first = chain.entries.iter().position(|entry| !entry.payload.is_empty());
-        chain.entries[first.unwrap_or(chain.entries.len())..].windows(2).any(|pair| {
-            pair[1].index > covered_height
-                && (Resumption::from_entry(&pair[1]) == Some(Resumption::Unconfirmed)
-                    || has_epoch_boundary(pair[0].term, pair[1].term))
+        let (mut previous_term, mut has_payload) = (0, false);
+        chain.entries.iter().any(|entry| {
+            let may_follow_loss = has_epoch_boundary(previous_term, entry.term)
+                || (has_payload && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed));
+            previous_term = entry.term;
+            has_payload |= !entry.payload.is_empty();
+            may_follow_loss && entry.index > covered_height
         })
     }
 
