@@ -68,6 +68,9 @@ pub(crate) struct Machine {
     pub double_rollback_disk: Option<MemoryDisk>,
     /// A copy that is restored together with every other machine's, unless the power fails first.
     pub old_disk: Option<MemoryDisk>,
+    /// The commit index in the data directory when the writer of the key's record last ran.
+    /// It is only updated while `old_disk` exists.
+    pub commit_index_at_record_poll: u64,
     /// The current data directory while that copy is mounted.
     pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
@@ -102,6 +105,7 @@ impl Machine {
             backup: None,
             double_rollback_disk: None,
             old_disk: None,
+            commit_index_at_record_poll: 0,
             unmounted_disk: None,
             has_key_disk_fault: false,
             recovery_state: RecoveryState::Unverified,

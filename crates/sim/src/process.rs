@@ -91,6 +91,8 @@ pub(crate) struct ThreadState {
     /// The effects of the last step, while it waits for a slow disk.
     pub effects_after_sync: Option<Vec<Effect>>,
     pub has_failed: bool,
+    /// Whether the thread has taken a step in this process.
+    pub has_run: bool,
 }
 
 pub(crate) struct Process {
@@ -128,6 +130,7 @@ impl Process {
         ports: &VirtualPorts,
     ) -> io::Result<Option<u64>> {
         let replica = &mut self.replica;
+        self.threads[thread.index()].has_run = true;
         for input in self.threads[thread.index()].inputs.drain(..input_count) {
             replica.handle_input(input, ports)?;
         }

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use zledger_consensus::RecoveryState;
-use zledger_replica::load_host_record;
+use zledger_replica::{ActorKind, find_recorded_log_end, load_host_record};
 use zledger_storage::{MemoryDisk, Salvage};
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
 use crate::machine::Machine;
+use crate::process::Thread;
 use crate::scenario::SECOND_US;
 use crate::upgrade::UpgradePlan;
 use crate::world::{Event, World};
@@ -28,11 +29,12 @@ impl World {
         for address in self.list_replicas(region) {
             let machine = &mut self.machines[address];
             machine.old_disk = Some(machine.disk.deep_copy());
+            machine.commit_index_at_record_poll = 0;
         }
         self.schedule_event(until_us, Event::Fault(FaultStep::RollBackRegion(region)));
     }
 
-    /// Does nothing unless every replica has stored beside its key a commit index that its copy lacks.
+    /// Does nothing unless every replica must detect that its copy is old.
     pub fn roll_back_region(&mut self, region: RegionId) {
         self.update_recovery_state(region);
         let end_us = self.now_us + ROLLBACK_DURATION_US;
@@ -78,9 +80,26 @@ impl World {
     }
 }
 
-/// The record beside the key has a writer of its own, and can lag the one in the data directory.
+impl Machine {
+    /// Call it after each step that has polled the writer of the record beside the key.
+    pub fn observe_record_poll(&mut self) {
+        // The writer needs the creation time, which the consensus actor finds in its first step.
+        let consensus_index = Thread::Actor(ActorKind::ConsensusActor).index();
+        let can_write = self.process.as_ref().is_some_and(|it| it.threads[consensus_index].has_run);
+        // A read of a faulty disk could consume the fault.
+        if can_write && self.old_disk.is_some() && self.disk_fault.is_none() {
+            self.commit_index_at_record_poll = find_recorded_log_end(&self.disk).unwrap_or(0);
+        }
+    }
+}
+
+/// Returns whether `copy` lacks an entry that the record beside the key has, or must have.
+///
+/// The record may lag only until its writer runs. A record that is missing or outdated after that
+/// does not prevent the fault, so the seed fails.
 fn is_older_copy(copy: &MemoryDisk, machine: &Machine) -> bool {
     let salvage = Salvage::scan(Arc::new(copy.deep_copy())).expect("the copy has no faults");
     let record = load_host_record(&machine.key_disk, &machine.signer);
-    record.is_some_and(|entry| entry.index > salvage.get_last_index())
+    let recorded_index = record.map_or(0, |entry| entry.index);
+    recorded_index.max(machine.commit_index_at_record_poll) > salvage.get_last_index()
 }

@@ -35,12 +35,19 @@ fn run_script(seed: u64, options: Options, script: impl FnOnce(&mut World) -> Ve
     assert_eq!(try_script(seed, options, script), Ok(()), "seed {seed}");
 }
 
-/// Requires `script` to violate `expected` with the bug of `options`, and to pass without it.
-fn assert_bug_is_caught(options: Options, expected: Property, script: fn(&mut World) -> Verdict) {
+/// Requires `script` to violate `expected_property` with the bug of `options`, in a message that
+/// contains `expected_text`, and to pass without the bug.
+fn assert_bug_is_caught(
+    options: Options,
+    expected_property: Property,
+    expected_text: &str,
+    script: fn(&mut World) -> Verdict,
+) {
     for seed in [0, 2] {
-        let verdict = try_script(seed, options.clone(), script);
-        let property = verdict.as_ref().err().map(|violation| violation.property);
-        assert_eq!(property, Some(expected), "seed {seed}: {verdict:?}");
+        let violation = try_script(seed, options.clone(), script)
+            .expect_err(&format!("seed {seed} passes with the bug"));
+        assert_eq!(violation.property, expected_property, "seed {seed}: {violation}");
+        assert!(violation.message.contains(expected_text), "seed {seed}: {violation}");
         run_script(seed, Options { injected_bug: None, ..options.clone() }, script);
     }
 }

@@ -341,6 +341,9 @@ impl World {
             state.effects_after_sync = Some(std::mem::take(&mut effects));
             self.schedule_step(address, thread, sync_end_us);
         }
+        if thread == Thread::Actor(ActorKind::Maintenance) && wake_us.is_ok() {
+            self.machines[address].observe_record_poll();
+        }
         self.record_trace((address, thread, effects.len()));
         self.emit_effects(address, effects)?;
         replies.into_iter().try_for_each(|(job, at, reply)| self.finish_job(job, at, &reply))?;

@@ -32,5 +32,10 @@ fn cut_power_after_acknowledgements(world: &mut World) -> Verdict {
 fn acknowledgement_before_sync_is_caught() {
     let (size, injected_bug) = (Some((1, 1)), Some(InjectedBug::AcknowledgeBeforeSync));
     let options = Options { size, injected_bug, outage_hours: Some(0), ..Options::default() };
-    assert_bug_is_caught(options, Property::Durability, cut_power_after_acknowledgements);
+    assert_bug_is_caught(
+        options,
+        Property::Durability,
+        "and another in term",
+        cut_power_after_acknowledgements,
+    );
 }

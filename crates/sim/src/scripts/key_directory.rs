@@ -1,12 +1,13 @@
-//! A failure of the signing key's directory, after its record has shown a rollback.
+//! Rollbacks beside a missing or unreadable record in the signing key's directory.
 
+use zledger_replica::remove_host_record;
 use zledger_storage::Fault;
 use zledger_types::RegionId;
 
-use super::run_script;
-use crate::Options;
+use super::{run_script, try_script};
 use crate::coverage::Counter;
 use crate::scenario::SECOND_US;
+use crate::{Options, Property};
 
 #[test]
 fn detected_rollback_outlasts_a_restart_with_an_unreadable_key_directory() {
@@ -31,4 +32,24 @@ fn detected_rollback_outlasts_a_restart_with_an_unreadable_key_directory() {
             world.run_recovery()
         });
     }
+}
+
+/// The fault must not depend on the record that it tests.
+#[test]
+fn missing_record_is_caught_by_a_rollback() {
+    let options = Options { size: Some((1, 3)), outage_hours: Some(0), ..Options::default() };
+    let verdict = try_script(0, options, |world| {
+        let region = RegionId(0);
+        world.scenario.safety_end_us = 20 * SECOND_US;
+        world.run_until(3 * SECOND_US)?;
+        world.prepare_region_rollback(region, 6 * SECOND_US);
+        world.run_until(6 * SECOND_US - 1)?;
+        for address in world.list_replicas(region) {
+            let machine = &world.machines[address];
+            remove_host_record(&machine.key_disk, &machine.signer).expect("the disk has no faults");
+        }
+        world.run_until(8 * SECOND_US - 1)
+    });
+    let violation = verdict.expect_err("the region is not rolled back, or does not resume");
+    assert_eq!(violation.property, Property::Durability, "{violation}");
 }

@@ -53,5 +53,10 @@ fn restore_region_beside_a_lagging_one(world: &mut World) -> Verdict {
 fn vote_with_restored_region_is_caught() {
     let (size, injected_bug) = (Some((3, 7)), Some(InjectedBug::VoteWithRestoredRegion));
     let options = Options { size, injected_bug, outage_hours: Some(0), ..Options::default() };
-    assert_bug_is_caught(options, Property::Verifiability, restore_region_beside_a_lagging_one);
+    assert_bug_is_caught(
+        options,
+        Property::Verifiability,
+        "has two values",
+        restore_region_beside_a_lagging_one,
+    );
 }
