@@ -93,3 +93,10 @@ Seeds 14001221, 14001275 and 14002931 had the same cause. Two others recovered a
 - In 14002513, the recovered region abstained while another was isolated, as the manual says. The checker still expected checkpoints: it ignored
   recoveries before the first payload, which the product does only for elections. The product's rule stays, because an empty base can follow
   the loss of every disk, and so of a vote.
+
+In 14003720, the base ended with two uncommitted entries that only one log had, and that log was then corrupted. The next recovery cannot tell them
+from committed ones, so it rightly asks too. That made three exceptions in the simulated operator. One rule for all, "accept until every voter has been ready in the
+last epoch", would be shorter, but would no longer catch an interrupted recovery that declares a loss without cause.
+
+Left to do: a permanent fault can retire voters while others have joined late and are still behind. The operator then waits for the retired hosts, and the
+run would time out. No seed has shown that; `retire_minority` should count those voters as behind.

@@ -4,8 +4,10 @@
 //! region of any size that lacks both a voter and a proven majority. All others must resume by
 //! themselves.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_consensus::RecoveryState;
@@ -48,16 +50,24 @@ pub(crate) struct PendingRecovery {
     /// Whether the region was restored, so that the operator accepts the loss that it declares.
     is_restored: bool,
     accepted_loss_height: Option<u64>,
+    /// The base height of the last epoch that a command has tried to start, or 0.
+    base_height: Rc<Cell<u64>>,
     /// The running command, and the start time of each process at its beginning.
     attempt: Option<(Attempt, Vec<Option<u64>>)>,
     next_attempt_us: u64,
 }
 
-struct Services(BTreeMap<u8, Service<VirtualPorts>>);
+struct Services {
+    replicas: BTreeMap<u8, Service<VirtualPorts>>,
+    base_height: Rc<Cell<u64>>,
+}
 
 impl RecoveryTransport for Services {
     async fn run_step(&self, replica: u8, step: RecoveryStep) -> Result<ReplicaReport, String> {
-        let service = self.0.get(&replica).ok_or("it is down")?;
+        let service = self.replicas.get(&replica).ok_or("it is down")?;
+        if let RecoveryStep::Start(record) = &step {
+            self.base_height.set(record.start.base.index);
+        }
         service.run_recovery_step(step, Vec::new()).await.map_err(|error| format!("{error:?}"))
     }
 }
@@ -218,19 +228,18 @@ impl World {
         !machine.is_retired && machine.recovery_state != RecoveryState::DataLost
     }
 
-    /// Returns whether the refusal `cause` is due only to intact disks that count as behind, because
-    /// the region is new or their replicas have joined an epoch late. The operator then accepts the
-    /// possible loss. The checker is not told, and so permits none.
-    fn is_refused_for_intact_disks(&self, region: RegionId, cause: &str) -> bool {
+    /// Returns whether the replicas cannot show that a recovery is lossless, although half of the
+    /// disks are intact: the region is new, voters have joined an epoch late, or no log has the base
+    /// of the last epoch any more.
+    fn is_proof_missing(&self, region: RegionId, is_below_base: bool) -> bool {
         let voters = self.list_voters(region);
         let is_counted =
             |&&it: &&Address| self.is_disk_intact(it) && !self.machines[it].is_joining_epoch;
+        let has_late_voters = 2 * voters.iter().filter(is_counted).count() < voters.len();
         // A retired host with a longer log would be quarantined, so the operator waits for it.
-        let has_late_voters = 2 * voters.iter().filter(is_counted).count() < voters.len()
-            && self.list_replicas(region).all(|it| !self.machines[it].is_retired);
-        let mut findings = cause.lines().filter(|line| line.starts_with("  "));
-        findings.all(|line| line.contains("too few disks are intact"))
-            && (has_late_voters || self.checker.get_height(region) == 0)
+        let has_all_hosts = self.list_replicas(region).all(|it| !self.machines[it].is_retired);
+        self.checker.get_height(region) == 0
+            || (has_all_hosts && (has_late_voters || is_below_base))
     }
 
     /// The operator states that no disk was restored undetectably, and so waits while that is false
@@ -246,11 +255,12 @@ impl World {
             return None;
         }
         let services = self.list_services(region).map(|(replica, it)| (replica, it.clone()));
-        let services = Services(services.collect());
+        let services =
+            Services { replicas: services.collect(), base_height: recovery.base_height.clone() };
         let retired = self.list_replicas(region).filter(|&it| self.machines[it].is_retired);
         let absent_replicas = BTreeSet::from_iter(retired.map(|address| address.replica));
         let options = RecoveryOptions {
-            replicas: services.0.keys().copied().collect(),
+            replicas: services.replicas.keys().copied().collect(),
             absent_replicas,
             statement: "simulated".to_owned(),
             accepted_loss_height: recovery.accepted_loss_height,
@@ -276,9 +286,16 @@ impl World {
             }
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");
-                let height = cause.rsplit_once("--accept-loss-above ").map(|it| it.1.parse().ok());
-                if recovery.is_restored || self.is_refused_for_intact_disks(region, &cause) {
-                    recovery.accepted_loss_height = height.flatten();
+                let height =
+                    cause.rsplit_once("--accept-loss-above ").and_then(|it| it.1.parse().ok());
+                let is_below_base = height.is_some_and(|it| it < recovery.base_height.get());
+                let mut findings = cause.lines().filter(|line| line.starts_with("  "));
+                let lists_loss = findings.any(|line| !line.contains("too few disks are intact"));
+                // The checker permits a loss only after a restore.
+                if recovery.is_restored
+                    || (!lists_loss && self.is_proof_missing(region, is_below_base))
+                {
+                    recovery.accepted_loss_height = height;
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! A second power cut and a lost disk, before the hosts that missed a recovery have caught up.
+//! A disk that is lost after a recovery, before the other replicas have caught up.
 
 use zledger_consensus::{DiskOrigin, RecoveryState};
 use zledger_types::RegionId;
@@ -6,6 +6,9 @@ use zledger_types::RegionId;
 use super::run_script;
 use crate::Options;
 use crate::check::Verdict;
+use crate::client::Job;
+use crate::coverage::Counter;
+use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::World;
 
 const REGION: RegionId = RegionId(0);
@@ -56,4 +59,49 @@ fn second_recovery_beside_hosts_that_missed_the_first_loses_nothing() {
         let options = Options { size: Some(size), outage_hours: Some(0), ..Options::default() };
         run_script(seed, options, cut_power_twice);
     }
+}
+
+fn wipe_only_copy_of_base(world: &mut World) -> Verdict {
+    world.run_until(world.scenario.safety_end_us)?;
+    world.run_recovery()?;
+    let voters = world.list_voters(REGION);
+    let (mut followers, mut leaders) = (voters.clone(), voters.clone());
+    leaders.retain(|&it| world.is_true_on(&[it], |status| status.leader == Some(it.replica)));
+    followers.retain(|it| !leaders.contains(it));
+    let (leader, until_us) = (leaders[0], world.now_us + 10 * SECOND_US);
+    for follower in &followers {
+        world.lan.get_path(leader, follower.replica).cut_until_us = until_us;
+    }
+    let operation = world.draw_local_write(REGION);
+    world.start_job(Job {
+        region: REGION,
+        replica: Some(leader.replica),
+        operation,
+        is_required: false,
+    });
+    world.run_until(world.now_us + 100 * MILLISECOND_US)?;
+
+    for &address in &voters {
+        world.cut_power(address);
+        world.machines[address].is_retired = address == followers[0];
+        world.schedule_restart(address);
+    }
+    world.wait_until("the first epoch starts", |world| {
+        world.coverage.has_reached(Counter::LosslessRecovery)
+    })?;
+    assert!(world.now_us < until_us, "the leader's last entries have been copied");
+    world.kill_process(leader);
+    world.machines[leader].format_disk(DiskOrigin::Replaced, [0; 16]);
+    world.machines[leader].recovery_state = RecoveryState::DataLost;
+    world.end_permanent_faults();
+    world.run_recovery()?;
+    assert!(world.is_true_on(&voters, |status| status.epoch > 1));
+    Ok(())
+}
+
+/// The first epoch's base ends with entries that were never committed, and then exist nowhere.
+#[test]
+fn second_recovery_below_the_base_of_the_first_loses_nothing() {
+    let options = Options { size: Some((1, 3)), outage_hours: Some(0), ..Options::default() };
+    run_script(0, options, wipe_only_copy_of_base);
 }
