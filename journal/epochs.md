@@ -100,3 +100,12 @@ last epoch", would be shorter, but would no longer catch an interrupted recovery
 
 Left to do: a permanent fault can retire voters while others have joined late and are still behind. The operator then waits for the retired hosts, and the
 run would time out. No seed has shown that; `retire_minority` should count those voters as behind.
+
+## A loss that was reported without cause
+
+In seed 14004803, the power failed just after a new region had committed its first block with a time. Two hosts had recorded that block beside their
+keys, with the cluster's creation time. The selected log had it too, but its replica did not know it as committed, and so reported no creation time. The comparison
+took that for another cluster, listed "the log has other blocks up to there", and demanded `--accept-loss-above`. The replica now reports the time of the
+first block in its log that has one. Treating an unknown time as equal was rejected: an unrelated log without a time can have the same term at that index.
+
+Left to do: a behind replica whose log ends below its epoch's base says that "this host has recorded" that index (`RejoinWait::RecordedCommit`), which is the wrong cause.

@@ -1,6 +1,7 @@
 //! The log's form in a backup, and the data directory that is written from one.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,20 @@ pub(crate) fn has_partial_rebuild(
         height => matches!(read_step(height)?, Some(RebuildStep::Begin(..))),
     };
     Ok(has_begun && !matches!(read_step(last_height)?, Some(RebuildStep::Complete(_))))
+}
+
+/// Returns the time of the first block in `heights` that has one.
+pub(crate) fn find_first_block_time(
+    log: &impl LogSource,
+    heights: RangeInclusive<u64>,
+) -> io::Result<Option<u64>> {
+    for height in heights {
+        let time_ms = decode_block(&log.read_entries(height, height + 1, u64::MAX)?[0])?.time_ms;
+        if time_ms > 0 {
+            return Ok(Some(time_ms));
+        }
+    }
+    Ok(None)
 }
 
 /// It is false for the elections at a region's creation, which are never proven.

@@ -54,7 +54,8 @@ pub(super) fn compare_log(
         if committed_term != report.log.committed.term {
             findings.conflicting_replicas.push(replica);
         }
-        let is_other_cluster = |time_ms| time_ms != 0 && Some(time_ms) != source.creation_time_ms;
+        let is_other_cluster =
+            |time_ms| time_ms != 0 && Some(time_ms) != source.first_block_time_ms;
         let lost_entry = (report.recorded_commit)
             .filter(|it| it.term != recorded_term || is_other_cluster(it.creation_time_ms));
         let lost_height = lost_entry.map(|it| it.index);

@@ -133,6 +133,9 @@ pub struct ReplicaReport {
     pub has_leader: bool,
     /// See [`EpochRecord::creation_time_ms`].
     pub creation_time_ms: Option<u64>,
+    /// The time of the first block in its log that has one, committed or not. Without
+    /// `creation_time_ms`, it is searched only for a [`RecoveryStep::Report`] with heights.
+    pub first_block_time_ms: Option<u64>,
     /// The [`EpochRecord::time_ms`] of its last record, or 0.
     pub epoch_time_ms: u64,
     /// The commit index beside its signing key.

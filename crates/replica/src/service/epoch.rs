@@ -11,7 +11,7 @@ use zledger_types::{Hash, MemberSet, TreeHead};
 use super::Service;
 use crate::commit_record::load_commit_index;
 use crate::epoch::{RecoveryStep, ReplicaReport};
-use crate::restore::has_partial_rebuild;
+use crate::restore::{find_first_block_time, has_partial_rebuild};
 use crate::{ConsensusInput, Ports};
 
 /// Exceeds the heights or trees that a recovery compares.
@@ -72,13 +72,26 @@ impl<P: Ports> Service<P> {
                     )?;
                 Ok((terms, trees, load_commit_index(&*health.disk), is_partial))
             })?;
+        let creation_time_ms = context.cluster_id.find_creation_time();
+        // Another host can have recorded a block as committed that this replica has not executed.
+        let first_block_time_ms = match creation_time_ms {
+            None if !heights.is_empty() => self.read_history(usize::MAX, |_| {
+                let first_height = history.log.get_first_index();
+                find_first_block_time(
+                    &history.log,
+                    first_height..=stored_height.min(log.last.index),
+                )
+            })?,
+            time_ms => time_ms,
+        };
         let chain = view.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
         Ok(ReplicaReport {
             address: (context.region(), context.replica()),
             log,
             suspension: context.suspension_reason.lock().clone().filter(|_| context.is_suspended),
             has_leader: context.get_leader().is_some(),
-            creation_time_ms: context.cluster_id.find_creation_time(),
+            creation_time_ms,
+            first_block_time_ms,
             epoch_time_ms: health.get_epoch_record().map_or(0, |record| record.time_ms),
             recorded_commit: health.host_record.get_entry(),
             recorded_height,

@@ -117,3 +117,49 @@ fn rebuilding_replica_waits_for_the_archive_to_find_the_creation_time() {
         world.run_recovery()
     });
 }
+
+/// A host has recorded the first block with a time as committed, and no data directory has.
+#[test]
+fn recovery_just_after_the_first_block_with_a_time_lists_no_loss() {
+    for seed in 0..8 {
+        run_script(seed, create_options(), |world| {
+            let replicas = Vec::from_iter(world.list_replicas(REGION));
+            let has_recorded_time = |world: &World, address: Address| {
+                let machine = &world.machines[address];
+                load_host_record(&machine.key_disk, &machine.signer)
+                    .is_some_and(|entry| entry.creation_time_ms > 0)
+            };
+            let witness = loop {
+                assert!(world.now_us < 10 * SECOND_US, "no host has recorded a time");
+                world.run_until(world.now_us + 20)?;
+                if let Some(&address) = replicas.iter().find(|&&it| has_recorded_time(world, it)) {
+                    break address;
+                }
+            };
+            let key_disk = world.machines[witness].key_disk.deep_copy();
+            let (absent, present): (Vec<_>, Vec<_>) =
+                replicas.iter().partition(|it| it.replica == (witness.replica + 1) % 3);
+            for &address in &replicas {
+                world.cut_power(address);
+                world.machines[address].is_retired = absent.contains(&address);
+                world.schedule_restart(address);
+            }
+            world.machines[witness].key_disk = key_disk;
+            // The power loss can drop these two writes, and keep the record beside the key.
+            for &address in &present {
+                let disk = &world.machines[address].disk;
+                for name in disk.list().expect("the disk has no fault") {
+                    if ["commit-index", "creation-time"].contains(&name.as_str()) {
+                        disk.remove(&name).expect("the disk has no fault");
+                    }
+                }
+            }
+            world.wait_until("the recovery ends", |world| {
+                world
+                    .is_true_on(&present, |status| status.epoch > 0 && status.waiting_for.is_none())
+            })?;
+            world.end_permanent_faults();
+            world.run_recovery()
+        });
+    }
+}
