@@ -109,3 +109,8 @@ took that for another cluster, listed "the log has other blocks up to there", an
 first block in its log that has one. Treating an unknown time as equal was rejected: an unrelated log without a time can have the same term at that index.
 
 Left to do: a behind replica whose log ends below its epoch's base says that "this host has recorded" that index (`RejoinWait::RecordedCommit`), which is the wrong cause.
+
+## A needless recovery in the simulator
+
+In seed 14005739, the simulated operator recovered a region of two voters during its leader's restart, because a host had a damaged disk. The region then
+stopped its resumed local writes, as after every recovery, and the checker expected no stop. That step now waits for the election without the operator.

@@ -59,6 +59,11 @@ impl World {
         })?;
         let (leader, _) = self.wait_for_leader(region)?;
         self.restart_processes(&[leader]);
+        // Unlike `wait_until`, this starts no recovery, which would stop the writes again.
+        let end_us = self.now_us + RACE_DURATION_US;
+        while self.find_leader(region).is_none() && self.now_us < end_us {
+            self.run_until(self.now_us + 10 * MILLISECOND_US)?;
+        }
         self.require_local_transfer(region)
     }
 

@@ -120,7 +120,7 @@ impl World {
     }
 
     /// Returns the machine with the region's next index. A new one has yet to start.
-    fn provision_machine(&mut self, region: RegionId) -> Option<Address> {
+    pub fn provision_machine(&mut self, region: RegionId) -> Option<Address> {
         let index = self.checker.get_membership(region).history.get_next_index(region);
         let replica = (usize::from(index) < MAX_REPLICA_COUNT).then_some(index as u8)?;
         let address = Address { region, replica };

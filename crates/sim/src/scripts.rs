@@ -9,7 +9,7 @@ mod restored_vote;
 mod second_recovery;
 mod slow_disks;
 
-use zledger_consensus::DiskOrigin;
+use zledger_consensus::{DiskOrigin, RecoveryState};
 use zledger_types::{ProtocolVersion, RegionId};
 
 use crate::check::Verdict;
@@ -163,4 +163,23 @@ fn replacement_starts_after_the_last_resolution_is_archived() {
         assert!(world.is_true_on(&replicas, |status| status.storage.first_local_height > height));
         Ok(())
     });
+}
+
+/// Every recovery stops local writes, so the operator must not run one for a leader's restart.
+#[test]
+fn resumed_local_writes_outlast_a_restart_beside_a_damaged_spare_host() {
+    for seed in (0..16).map(|index| 17 * index) {
+        let options = Options { size: Some((1, 2)), outage_hours: Some(0), ..Options::default() };
+        run_script(seed, options, |world| {
+            world.run_until(world.scenario.safety_end_us)?;
+            world.run_recovery()?;
+            let spare = world.provision_machine(RegionId(0)).expect("the region has 2 replicas");
+            let machine = &mut world.machines[spare];
+            (machine.has_corrupt_log, machine.recovery_state) = (true, RecoveryState::DataLost);
+            let scenario = &mut world.scenario;
+            (scenario.changes_members, scenario.min_voter_count) = (true, 2);
+            world.run_until(world.now_us + SECOND_US)?;
+            world.check_write_stop()
+        });
+    }
 }
