@@ -156,7 +156,34 @@ Any change of a schedule redraws every seed's run, so a test that needs one of `
 ## A rollback that no record showed
 
 Seed 13204315 with `--size 3x1 --lose-regions true` lost a committed entry after `RegionRollback`. That fault is meant only for copies that the record beside
-the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit. The fault now reads the key's record.
+the key shows, but it tested the record in the data directory. That had index 28, while the copy and the key's record had 27, which is a documented limit.
+
+| Precondition of the fault | Result |
+|---|---|
+| The data directory's record | Fails that seed, although the product is within its limit |
+| The key's record | Passes it, but a missing or outdated record skips the fault. It could not have found the bug of seed 920142 |
+| Also the data directory's record when the writer last ran | Still fails it. The guess that the writer had not yet run was wrong |
+| The same, counting only polls after the consensus actor's first step | Passes it, and fails a script that removes the records. Chosen |
+
+The replica had restarted 34 ms before the rollback. The writer's first poll came before the consensus actor had found the creation time, so it wrote
+nothing, while the same step stored 28 in the data directory. Its next poll was due 17 ms after the rollback. A fixed margin of time was not tried,
+because a pause or a stall can outlast any margin. The fixed seeds and seeds 13202000..13202300 pass; 17 of the latter roll a region back.
+
+## Open: a checkpoint with two values after two successive losses
+
+Seed 13200123 with `--size 3x1 --outage-hours 0` fails at 88be06d1. Regions 0 and 2 commit checkpoints 4 to 6 without region 1. Region 0 loses its disk at 5 s,
+is readmitted without them, and abstains. Before it has caught up, region 2 is restored with a rollback at 15 s, and an alarm stops it at 19 s.
+`must_abstain` then lets region 0 vote, because it assumes that the regions that are not stopped remember its votes. Region 1 never had those entries, so the two commit
+another checkpoint 4. Region 2's backup, of height 94, probably has the first one, which was not checked. If so, the exception for two regions that are lost together does not cover it.
+Either region 0 must keep abstaining until it has the stopped region's checkpoints, or the guarantees and the checker need the exception. It has no row among the known issues and no test yet.
+
+## Seeds 14000000..14007500
+
+On 4ab00ff6, 19 of these 7,500 seeds failed, all in liveness checks. Eighteen involved [recoveries](epochs.md), and pass now. The range was not repeated after those fixes.
+
+Seed 14006930 is open: "every unsent hold expires" times out. Its two regions are cut apart after steps of a majority's clocks, and neither has a time source.
+An undecidable deadline may hold its channel, and that wait lacks the exemption of the one before it. But it compares deadlines with the last block's time,
+so the product may be at fault. It needs a diagnosis, and then a fix or a row among the known issues with a test.
 
 ## The phases after the liveness phase
 
@@ -199,6 +226,6 @@ Any number of replicas may be down at once. Disk faults stay within the
 [fault model](../docs/guarantees.md): a region has one corrupt, wiped or old log at a time, apart from failed reads,
 the rollback of every data directory, and a reboot with two restored disks. The operator runs the production [recovery](../docs/operators/recovery.md), and often
 abandons it midway: after a restore, after a power cut with dead hosts, if a voter is dead for good and no proven majority is left,
-and while the members of a region of 2 or 3 voters change. It accepts a possible loss only after a restore, or if hosts that missed the last
-recovery leave too few disks that count as intact. In the second case the checks permit no loss. A separate test requires such a region
+and while the members of a region of 2 or 3 voters change. It accepts a possible loss only after a restore, or if the intact disks lack a proof:
+the region is new, they missed its last recovery, or that recovery's base is lost. The checks then permit no loss. A separate test requires such a region
 to recover by itself from a power loss or a corrupt disk alone.
