@@ -129,3 +129,30 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 - [The length of the manual](manual.md)
 - [Library assumptions](library-assumptions.md)
 - [Unreleased work on speed and features](unreleased-work.md)
+
+## Further decisions in brief
+
+The [architecture](../ARCHITECTURE.md#decisions) lists those that shape the code.
+
+| Decision | Reason |
+|---|---|
+| [A stopped channel's holds end by the destination's final head](bugs/bug-066-holds-after-alarm.md) | Its last recorded head may precede a credit |
+| [The link mode gates only the sending of holds](link-modes.md) | A mode change then cannot strand or repeat a transfer |
+| [A proof uses the other region's head, not its events](proof-serving.md) | It needs no round trip, and works during an outage |
+| [Followers execute a drain's release plans, and compare them with their outbox afterwards](batch-drain.md) | Reading the outbox in the drain delays the log's syncs |
+| [Congestion control is rate-based](wan-transport.md) | Loss-based control collapses on a long link with random loss |
+| [A detour is an end-to-end QUIC session inside two others](detour.md) | The relay sees no payment and keeps no state |
+| [One map from key prefixes to sorted runs finds old ids](id-index.md) | A new id costs about one page read, in fixed memory |
+| [A new replica copies a certified state, and indexes the blocks without executing them](verified-snapshots.md) | It trusts no single peer, and builds its id index with the code of execution |
+| [Every replica builds the same archive objects, whose hashes a state root certifies](archive.md) | The store needs no trust, and uploads no coordination |
+| [Feeds and statements are derived from the blocks in the background](activity-index.md) | Execution does no work for them |
+| [After a power cut, every voter is awaited unless the site records a recovery quorum](rejoin.md#a-recovery-quorum) | Each absent host costs one tolerated undetected rollback |
+| [A corrupt log is refilled from peers, not truncated](storage-faults.md) | Its intact entries may be the last copy |
+| [Unreadable data is given up only under a leader](storage-faults.md) | A read error may be transient, and hit a majority |
+| [A second commit index beside the signing key limits a replica's votes](storage-faults.md) | A restored data volume takes its own records with it, and knowing of a rollback must not cost availability |
+| [No term starts while a quorum's votes wait for their disks](slow-replicas.md) | Timeouts would otherwise cancel every election on slow disks |
+| [A restored or rebooted region counts only in a unanimous global quorum, until a checkpoint has a new head of it](backup.md) | It may have forgotten a vote |
+| [A change of voters needs both the old and the new quorum](membership.md) | Raft's single-step change is unsafe with wiped disks |
+| [A step of the clocks needs other regions' confirmation, and a deadline that depends on it waits](bugs/bug-055-majority-of-clocks-ahead.md) | A wrong refusal or settlement is final, and a wait is not |
+| [A release opens all earlier data, but runs only beside the previous release](protocol-version.md) | Branches for older peers sat in elections and restores, and could not fix those peers |
+| [An operator's command is an ordinary request to each region](administration.md) | It is safe to retry, has a receipt, and works during an outage |

@@ -236,3 +236,34 @@ The reference at its full size on one idle machine, with the default and a loose
 | `drain-rejoin` | 6.0 | 14.6 | **2.05; 2.80** while the replicas rejoin |
 | `drain-bare-majority` | 4.4 | 4.0 | 1.61 |
 | `drain-100-mbit` | 6.4 | 19.0, at 83 Mbit/s | 1.71; 1.79 |
+
+## The figures of 7e2570a1
+
+`reference.toml` on an idle machine. All runs are valid, and none had a violation.
+
+| Measure | Seed 3430 | Seed 3432 | Seed 3434 | Required | Goal |
+|---|---|---|---|---|---|
+| Drain time, s | **15.8** | **19.0** | **19.0** | 10 | 6 |
+| p99 ratio in the outage; in its worst 5 s | 1.14; 1.34 | 1.09; 1.17 | 1.14; 1.43 | 2 | 1.5 |
+| The same in the drain | 1.65; 1.73 | 1.67; 1.75 | 1.69; 1.78 | 2 | 1.5 |
+| The same in the next 60 s | 1.18; 1.29 | 1.28; 1.49 | 1.97; **2.70** | 2 | 1.5 |
+| The same while a killed follower rejoins | 1.28; 2.16 | 1.31; 2.29 | 1.33; 2.42 | 2, for the whole phase | |
+| From the drain's end until a checkpoint covers it, s | 0.8 | 0.5 | 0.6 | 3 | 1 |
+| Until remote reads are current, s | 4.4 | 5.1 | 4.9 | 10 | 3 |
+
+The drain raises the local p50 from about 2.7 to 3.8 ms, and the p99 from 4.3 to 7.1 ms. A replica uses up to 1.87 GiB and restarts in 1.8 s, all use 38 GB
+of disk, and background work lasts over 90 s after the drain. These runs read no feeds; in one run of a slightly earlier build, a bank had read its feed 9.1 s after the drain.
+On another machine of that kind, release 0.3.0 took 84 and 97 s in its two valid runs, at ratios of 1.2 to 1.3 in the drain and 2.2 to 2.6 in the next 10 s.
+
+On release 0.3, `flapping.toml` passed with seed 2902. Its worst p99 ratio was 1.59 while the links flapped, and 1.66 in the drain of 29.5 s
+that followed. The run is invalid too: the host withheld 12% to 30% of the CPU time.
+
+Six `drain-*` scenarios have [one run each](drain-time.md#other-scenarios) with a slightly different pacer. **`drain-rejoin` had a ratio of 2.05.**
+The others, and the `history`, `throughput`, `unbatched`, `latency` and `failover` scenarios have figures only
+for [release 0.1](release-0.1-figures.md) and for [an unreleased build](release-0.2-figures.md) with another pacing.
+That build also has the figures of [detours](detour.md), [old ledgers](age.md#on-a-quiet-machine)
+and [separate machines](separate-machines.md). The `reference-*` variants and `drain-65-million` have no figures from an idle machine.
+
+A region that lost every disk in the middle of the reference's drain settled in every direction after 496 s, and lost 0.23 s of local transfers. That was
+[one run](readmission-checks.md#a-loss-in-the-references-drain) of `checks/drain-profile/measure_region_loss.py` with 3 x 1 replicas and 6 million accounts per region, on an
+overloaded machine. The time grows with the region's history.

@@ -180,3 +180,21 @@ request, `readmit` and each restore execute.
 ```sh
 cargo test -p zledger --test cluster backup::drill::reference -- --ignored --nocapture
 ```
+
+## The summary of earlier builds
+
+The manual had this table until release 0.4.0. Its figures are from earlier builds, mostly on a loaded machine.
+
+| Work | Result |
+|---|---|
+| One reader of a feed or statement | 1.3 to 2.0 million items/s as `ndjson` or CSV; 1.0 million as camt.053; a median of 211,000 in Python (166,000 to 392,000) |
+| Local p99 beside four such streams, at 500 transfers/s | 8.6 to 9.6 ms, against 2.0 to 3.5 ms without |
+| First page of a [listing](../docs/banks/listings.md), among 1 million and 28 million transfers (`measure_activity --listings`) | 20 transfers: 1.8 to 2.6 ms and 1.4 to 3.2 ms. 8,192: 47 to 56 ms and 42 to 46 ms |
+| CPU time for a batch of 8,192 transfers | 60 ms; 30 ms with shared receipts |
+| Reads, resends and proofs of old transfers on one replica (`old-queries.toml`) | 20,000/s on 8 cores, at a local p99 ratio of 1.2. **Beside a drain of 21 replicas on 32 cores, 10,000/s per region did not finish in 7 minutes** (`reference-queries.toml`) |
+| Single transfers at 2 and 3.5 times a replica's capacity ([method](overload.md)) | It keeps 100% and 86% of its goodput, but **requests queue for 1.5 to 3.2 s** |
+| CPU time for a lookup of 8,192 old transfers | 40 ms if they were sent together; 0.5 to 0.9 s if scattered |
+| A pacs.008 with 1 payment; with 8,192, in release 0.2.0 | 4.0 ms; 255 ms, against 2.6 ms and 43 ms as JSON |
+| `transfer import --label` of 100 rows; of 200,000, in a development build on `dev up --regions sg,fra --replicas 1` at a load average of 30 to 66 | 0.06 to 0.12 s; 3.4 to 6.0 s, with 2.1 to 2.5 s of the command's CPU time |
+| `audit export` and `replay` of the reference history, 96 million events | 27.8 s and 43.1 s; 2.5 GB |
+| A bank's p99 beside an abusive bank, `checks/isolation/run` | Medians of 0.9 to 1.6 times normal; 2.3 in the worst run |
