@@ -4,6 +4,18 @@
 //! checkpoints need no file, because each region's events contain the global log.
 //!
 //! A finding can be permanent, so it ends only the export of its own region.
+//!
+//! So does an alarm about a region that does not answer. The region's earlier copy stays and is still
+//! replayed, and the next export tries it again.
+//!
+//! | File | Contents |
+//! |---|---|
+//! | `manifest.json` | For each region, the signed statement at which the export ends, and its progress. `omissions` has the findings that ended one |
+//! | `extension.json` | The same for an unfinished extension. Until that ends, a replay verifies the earlier export |
+//! | `start-statements.json` | Each region's statement when the export began. Their hashes form the nonce of the manifest's statements |
+//! | `previous-start-statements.json` | The same before the last extension, in case that stopped before it replaced the manifest |
+//! | `REGION.blocks` | Records of a little-endian `u32` length and a `BlockPage` |
+//! | `REGION.state` | The state at which an export with `--from-state` begins |
 
 mod manifest;
 mod start_statements;

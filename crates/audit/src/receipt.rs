@@ -1,4 +1,8 @@
 //! Verifies a saved API reply against the trust root.
+//!
+//! After the signature and the range proof, `id`, `status`, `reason`, `position` and any transfer fields
+//! must equal the event's. The signing region must hold the request's account, or for a decision the
+//! payee's. Batch items with an `error` have no receipt, and are only counted.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;

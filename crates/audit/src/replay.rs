@@ -3,6 +3,24 @@
 //! Regions are replayed in parallel and independently, each by one thread that applies the events
 //! and several that decode and hash them. Only the accounts stay in memory. Open holds, keys and
 //! whatever concerns another region go to [`spill`] files, which [`cross_checks`] then compares.
+//!
+//! It shares with the ledger only the types, their encoding, Merkle hashing, and the verification of
+//! signatures and cuts.
+//!
+//! | Case | Result |
+//! |---|---|
+//! | A region's blocks fail by themselves | The remaining regions are compared |
+//! | Its heads fail, its member sets have forked, or it has an alarm | The other regions' heads, their channels and the checkpoints are checked |
+//! | An omission has no evidence about its own region | A finding that accuses nobody, because the manifest is not signed |
+//! | Blocks are under a statement whose key is retired | They accuse nobody, and are compared with no other region |
+//!
+//! A `rule_violation` is reported only in blocks that the region's statement covers. A `rollback`
+//! names a region only if `start-statements.json` proves that its statement is the later one. A fork
+//! has no evidence file if only a head's totals or counters differ, and a rollback only if a peer
+//! recorded an alarm.
+//!
+//! A replay resumes only if neither its saved state nor the replayed blocks have changed. The key that
+//! authenticates them is `zledger/replay.key` in `$XDG_STATE_HOME`, by default `~/.local/state`.
 
 mod accounts;
 mod authenticator;

@@ -2,6 +2,12 @@
 //!
 //! A lower height is never a finding by itself, because a replica may be stale. Every comparison
 //! is against a statement that was requested after the compared value was signed.
+//!
+//! A round reports at most one finding for each region. After one, the state keeps its checkpoint and
+//! the pins of each region that failed a check, so each later run verifies all checkpoints since then.
+//! The pins of an unavailable region stay, and its heads in new checkpoints are added, up to 256 in
+//! all. A URL that leads to another region counts as unreachable. A statement that no key of the
+//! trust root signs accuses no region. A compared state whose checkpoints no signature covers is invalid.
 
 mod region;
 mod state;

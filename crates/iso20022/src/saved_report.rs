@@ -1,4 +1,11 @@
 //! Compares a pacs.002 or camt.029 with the transfers in its receipts, for a reader who lacks the message.
+//!
+//! Each recorded transaction's ids, message type, status, reason code, amount and accounts must agree
+//! with its receipt, and an element that a replica does not write is an error. These are reported as not
+//! verified: an `OrgnlInstrId` that a resend renewed; an id beside the UETR that the record lacks; a
+//! placeholder for a recorded id; a query's `OrgnlMsgNmId` that is no payment type, or is about a JSON
+//! transfer; transactions without a record; message ids, `CreDtTm` and explanations; and the
+//! `FctvIntrBkSttlmDt` of a hold. That of any other payment must be its block's time.
 
 use jiff::Timestamp;
 use serde::Deserialize;

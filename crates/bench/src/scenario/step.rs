@@ -25,7 +25,7 @@ pub struct Step {
     pub caption: Option<String>,
 }
 
-/// What a step does. `docs/contributors/benchmarking.md` describes the keys.
+/// What a step does. `scenarios/README.md` describes the keys.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are the documented keys of the file format")]

@@ -17,8 +17,8 @@ fn parse_step(step: &str) -> Result<Scenario> {
 #[test]
 fn every_project_scenario_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths: Vec<_> =
-        std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.filter(|path| !path.ends_with("README.md")).collect();
     assert!(paths.len() >= 8);
     for path in paths {
         assert!(!Scenario::read_file(&path).unwrap().steps.is_empty());

@@ -1,4 +1,16 @@
 //! `zledger audit verify-receipt`.
+//!
+//! Replies are streamed, and each block's signature is verified once. With `--cluster`, every 16,384
+//! results are checked against the chain before they are printed.
+//!
+//! | Case | Result |
+//! |---|---|
+//! | A finding | Ends the check of its region only. Further evidence files get `.1`, `.2` and so on |
+//! | An invalid reply | Ends the command, which names its number |
+//! | A region serves no member sets or chain within `--timeout` | The others are checked; exit 1 |
+//! | A region's member sets have forked, or it signs with a key that a lost set retired | A finding. None of its results is printed, but the first receipt that its chain lacks is named |
+//! | No known key has signed a reply | It is `not verified`; exit 1 unless there is a finding |
+//! | No `--cluster` | Only signatures are checked. The last line names each region's latest known set |
 
 use std::collections::BTreeSet;
 use std::fs;
