@@ -9,11 +9,11 @@ scrape_configs:
   # The rules expect this job name. Add no `region` or `replica` label: each series has both.
   - job_name: zledger
     scheme: https
-    # Any role can read the metrics. The auditor's can write nothing.
+    # The monitor reads only the status and the metrics. Before protocol version 4, use the auditor.
     tls_config:
       ca_file: ca.pem
-      cert_file: credentials/auditor.pem
-      key_file: credentials/auditor.key
+      cert_file: credentials/monitor.pem
+      key_file: credentials/monitor.key
     # Each replica's API address, as [{"targets": ["HOST:PORT", ...]}].
     file_sd_configs:
       - files: [targets.json]

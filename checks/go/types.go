@@ -191,6 +191,8 @@ type adminAction struct {
 			enum
 			Bank                        *uint16
 			Treasury, Operator, Auditor *struct{}
+			Reader                      *uint16
+			Monitor                     *struct{}
 		}
 		Holder      string
 		ExpiresAtMs uint64

@@ -77,6 +77,11 @@ async function runLocalLoad(region) {
 
 /** Runs the shipped configuration and rules, with shorter intervals. */
 async function startPrometheus() {
+  await cluster.runCommand("certificate request --client monitor --directory credentials");
+  await cluster.runCommand(
+    "certificate sign credentials/monitor.csr --client monitor --authority .",
+  );
+  await cluster.runCommand("admin credential issue credentials/monitor.pem --holder prometheus");
   const replicas = Object.values(cluster.regions).flatMap((region) => region.replicas);
   const files = {
     "prometheus.yml": readSource("deploy/prometheus.yml").replaceAll("15s", "1s"),

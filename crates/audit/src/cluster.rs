@@ -53,7 +53,7 @@ impl Cluster {
         };
         let replicas = genesis.region_ids().map(list_replicas).collect::<Result<_>>()?;
         let principal = zledger_config::read_client_identity(&config.certificate)?.principal;
-        let can_read_heads = !matches!(principal, Principal::Bank(_));
+        let can_read_heads = !matches!(principal.get_read_scope(), Principal::Bank(_));
         Ok(Self { genesis, client, can_read_heads, replicas })
     }
 

@@ -59,7 +59,7 @@ pub enum Command {
 #[derive(Args)]
 #[group(required = true, multiple = false)]
 pub struct Identity {
-    /// A client's role: bank-N, treasury, operator or auditor
+    /// A client's role: bank-N, bank-N-reader, treasury, operator, auditor or monitor
     #[arg(long, value_name = "ROLE")]
     client: Option<Principal>,
     /// A replica, such as sg-0

@@ -104,6 +104,12 @@ impl Options {
         self.open_session(&format!("bank-{bank}"))
     }
 
+    /// Returns N if `--credential` is `bank-N` or `bank-N-reader`.
+    fn parse_credential_bank(&self) -> Option<u16> {
+        let number = self.credential.as_ref()?.strip_prefix("bank-")?;
+        number.strip_suffix("-reader").unwrap_or(number).parse().ok()
+    }
+
     /// Returns the session of the sending `bank`, by default the credential's, and `region`, by
     /// default that bank's home region.
     async fn open_sender_session(
@@ -111,7 +117,7 @@ impl Options {
         bank: Option<u16>,
         region: Option<String>,
     ) -> Result<(Session, String)> {
-        let bank = bank.or_else(|| self.credential.as_ref()?.strip_prefix("bank-")?.parse().ok());
+        let bank = bank.or_else(|| self.parse_credential_bank());
         let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
         let session = self.open_session(&format!("bank-{bank}"))?;
         let region = match region {
@@ -138,7 +144,7 @@ impl Options {
         let principal =
             read_client_identity(&self.open_session(name)?.config.certificate)?.principal;
         ensure!(
-            principal == Principal::Bank(BankId(bank)),
+            principal.get_read_scope() == Principal::Bank(BankId(bank)),
             "--bank is {bank}, but credential {name:?} of --credential or ZLEDGER_CREDENTIAL \
              belongs to {principal}"
         );

@@ -194,9 +194,14 @@ fn client_that_resumes_sessions_is_refused_once_its_certificate_expires() {
 fn every_principal_survives_its_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let authority = CertificateAuthority::create(&get_credential(directory.path(), "ca")).unwrap();
-    for principal in
-        [Principal::Bank(BankId::MAX), Principal::Treasury, Principal::Operator, Principal::Auditor]
-    {
+    for principal in [
+        Principal::Bank(BankId::MAX),
+        Principal::Reader(BankId::MAX),
+        Principal::Monitor,
+        Principal::Treasury,
+        Principal::Operator,
+        Principal::Auditor,
+    ] {
         let credential = get_credential(directory.path(), &get_credential_name(principal));
         authority.issue_client(principal, &credential).unwrap();
         assert_eq!(
@@ -210,7 +215,9 @@ fn every_principal_survives_its_certificate() {
 #[test]
 fn malformed_and_ambiguous_names_have_no_identity() {
     let genesis = build_genesis(3);
-    let cases: [&[&str]; 8] = [
+    let cases: [&[&str]; 10] = [
+        &["bank-0-reader.client.zledger"],
+        &["treasury-reader.client.zledger"],
         &["bank-0.client.zledger"],
         &["bank-017.client.zledger"],
         &["bank-65535.client.zledger"],

@@ -1,10 +1,15 @@
 //! What each role may do.
 
+use axum::http::Method;
 use zledger_api::{self as api, Problem, ProblemCode};
 use zledger_types::service::{AuditKind, Status, TransferRecord};
 use zledger_types::{AccountId, BankId, Principal};
 
+use crate::credentials::{MONITORING_ROUTES, OPEN_ROUTES};
 use crate::error::{Error, Result};
+
+/// The routes whose `POST` only reads.
+const LOOKUP_ROUTES: [&str; 2] = ["/v1/accounts/lookup", "/v1/transfers/lookup"];
 
 /// An operation that some roles may not perform. Every role may read checkpoints, the
 /// status and the metrics, which hold only aggregates.
@@ -40,6 +45,25 @@ impl Operation {
             _ => Self::Administer,
         }
     }
+}
+
+/// Confines a reader and the monitor before any handler runs, so that a new `POST` route is closed
+/// to both by default. A read handler then gets [`Principal::get_read_scope`].
+pub(crate) fn check_route(principal: Principal, route: &str, method: &Method) -> Result<()> {
+    let (is_permitted, rule) = match principal {
+        Principal::Reader(_) => (
+            matches!(*method, Method::GET | Method::HEAD) || LOOKUP_ROUTES.contains(&route),
+            "a reader may send only GET requests and lookups",
+        ),
+        Principal::Monitor => (
+            MONITORING_ROUTES.contains(&route) || OPEN_ROUTES.contains(&route),
+            "the monitor may read only the status and the metrics",
+        ),
+        Principal::Bank(_) | Principal::Treasury | Principal::Operator | Principal::Auditor => {
+            return Ok(());
+        }
+    };
+    require_permission(is_permitted, rule, principal)
 }
 
 /// Checks the role alone. A bank is further limited by [`can_access_account`] and
@@ -89,6 +113,10 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")
         }
     };
+    require_permission(is_permitted, rule, principal)
+}
+
+fn require_permission(is_permitted: bool, rule: &str, principal: Principal) -> Result<()> {
     if is_permitted {
         return Ok(());
     }
@@ -111,7 +139,8 @@ pub(crate) fn can_read_transfer(principal: Principal, record: &TransferRecord) -
 /// A bank is further limited to its own accounts. A bulk issuance names those of other banks.
 pub(crate) fn can_read_audit_kind(principal: Principal, kind: AuditKind) -> bool {
     match principal {
-        Principal::Bank(_) => kind == AuditKind::AccountStatus,
+        Principal::Monitor => false,
+        Principal::Bank(_) | Principal::Reader(_) => kind == AuditKind::AccountStatus,
         Principal::Treasury => matches!(kind, AuditKind::Supply | AuditKind::Directory),
         Principal::Operator | Principal::Auditor => true,
     }

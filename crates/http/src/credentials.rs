@@ -23,9 +23,9 @@ use crate::Backend;
 use crate::error::{Error, Result};
 
 /// These hold nothing about the ledger.
-const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
+pub(crate) const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 /// These hold only aggregates, and must answer on a replica that has no state to check against.
-const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
+pub(crate) const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
 /// A replica gets no chain in which to find the operator's credential until its key is listed. It

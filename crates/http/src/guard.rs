@@ -17,6 +17,7 @@ use zledger_types::{ClientIdentity, Principal};
 
 use crate::{
     Backend,
+    access::check_route,
     admission::{Permit, Share},
     cancellation::{run_inline, run_spawned},
     connections::get_share,
@@ -64,11 +65,12 @@ pub(crate) async fn guard_request<B: Backend>(
             let (identity, body_bytes) = (check.identity, body.len());
             let is_large = body_bytes > MAX_INLINE_BODY_BYTES;
             let mut request = Request::from_parts(parts, body.into());
-            request.extensions_mut().insert(identity.principal);
-            let handler =
-                run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
+            // Read handlers take this extension. Write handlers take the `ClientIdentity`.
+            let read_scope = identity.principal.get_read_scope();
+            request.extensions_mut().insert(read_scope);
+            let handler = run_as_caller(read_scope, check.run_handler(rule, next.run(request)));
             // The wait follows the body, which would otherwise fill its connection's window.
-            let meter = match identity.principal {
+            let meter = match read_scope {
                 Principal::Bank(bank) if class.takes_list() => {
                     Some(service.cpu_budgets.start_request(bank, body_bytes).await)
                 }
@@ -112,6 +114,7 @@ async fn admit_request<B: Backend>(
     let check = CredentialCheck { backend: service.backend.clone(), identity };
     let rule = check.select_rule(route, &parts.method);
     check.require_access(rule).await?;
+    check_route(identity.principal, route, &parts.method)?;
     let limit = class.get_max_body_bytes();
     let length = body.size_hint().lower();
     if length > limit as u64 {
@@ -123,7 +126,7 @@ async fn admit_request<B: Backend>(
     let mut permit = None;
     if let Share::Role(principal) = share {
         let request_bytes = target_bytes.max(length as usize);
-        let acquired = service.pools.try_acquire(principal, class, request_bytes);
+        let acquired = service.pools.try_acquire(principal.get_read_scope(), class, request_bytes);
         permit = Some(acquired.ok_or_else(describe_full_share)?);
     }
     // A body without `Content-Length` is charged as it arrives.

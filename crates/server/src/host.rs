@@ -127,6 +127,8 @@ fn get_role_name(principal: Principal) -> &'static str {
         Principal::Treasury => "treasury",
         Principal::Operator => "operator",
         Principal::Auditor => "auditor",
+        Principal::Reader(_) => "reader",
+        Principal::Monitor => "monitor",
     }
 }
 

@@ -134,6 +134,14 @@ impl AdminAction {
             {
                 ProtocolVersion::V4
             }
+            Self::IssueCredential { record, .. } if record.principal.requires_version_4() => {
+                ProtocolVersion::V4
+            }
+            Self::RecordInitialCredentials(credentials)
+                if credentials.iter().any(|it| it.principal.requires_version_4()) =>
+            {
+                ProtocolVersion::V4
+            }
             Self::SetLinkSettings(_)
             | Self::LimitDrain { .. }
             | Self::ResumeDrain(_)
@@ -281,5 +289,30 @@ impl Administration {
             DebitScope::Home
         };
         self.debit_scopes.get(&bank).copied().unwrap_or(default)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Hash, Principal};
+
+    #[test]
+    fn recording_a_reader_or_monitor_requires_version_4() {
+        for (principal, is_version_4) in [
+            (Principal::Reader(BankId(1)), true),
+            (Principal::Monitor, true),
+            (Principal::Bank(BankId(1)), false),
+        ] {
+            let record = IssuedCredential { principal, holder: "job".into(), expires_at_ms: 1 };
+            let credential = CredentialId([1; 32]);
+            let initial = InitialCredential { id: Hash([1; 32]), principal, expires_at_ms: 1 };
+            for action in [
+                AdminAction::IssueCredential { credential, record, replaces: None },
+                AdminAction::RecordInitialCredentials(vec![initial]),
+            ] {
+                assert_eq!(action.get_version() == ProtocolVersion::V4, is_version_4, "{action:?}");
+            }
+        }
     }
 }

@@ -57,6 +57,8 @@ impl fmt::Display for Principal {
             Self::Treasury => formatter.write_str("treasury"),
             Self::Operator => formatter.write_str("operator"),
             Self::Auditor => formatter.write_str("auditor"),
+            Self::Reader(bank) => write!(formatter, "bank-{bank}-reader"),
+            Self::Monitor => formatter.write_str("monitor"),
         }
     }
 }
@@ -66,11 +68,18 @@ impl FromStr for Principal {
 
     /// A principal has one spelling: `bank-017` is not `bank-17`.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let bank = text.strip_prefix("bank-").and_then(|number| number.parse().ok()).map(BankId);
+        let name = text.strip_suffix("-reader").unwrap_or(text);
+        let bank = name.strip_prefix("bank-").and_then(|number| number.parse().ok()).map(BankId);
         let bank = bank.filter(|&bank| bank != BankId::TREASURY && bank <= BankId::MAX);
-        ([Self::Treasury, Self::Operator, Self::Auditor].into_iter().chain(bank.map(Self::Bank)))
+        [Self::Treasury, Self::Operator, Self::Auditor, Self::Monitor]
+            .into_iter()
+            .chain(bank.map(Self::Bank))
+            .chain(bank.map(Self::Reader))
             .find(|principal| principal.to_string() == text)
-            .ok_or("expected treasury, operator, auditor, or bank-N with N from 1 to 16383")
+            .ok_or(
+                "expected treasury, operator, auditor, monitor, bank-N-reader, or bank-N with N \
+                 from 1 to 16383",
+            )
     }
 }
 

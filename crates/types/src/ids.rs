@@ -174,6 +174,25 @@ pub enum Principal {
     Operator,
     /// Reads everything and writes nothing.
     Auditor,
+    /// Reads what its bank reads, and writes nothing.
+    Reader(BankId),
+    /// Reads only the status and the metrics.
+    Monitor,
+}
+
+impl Principal {
+    /// Returns the role whose data this one reads: a reader's bank, or else the role itself.
+    pub fn get_read_scope(self) -> Self {
+        match self {
+            Self::Reader(bank) => Self::Bank(bank),
+            other => other,
+        }
+    }
+
+    /// Returns whether the role exists only from protocol version 4.
+    pub fn requires_version_4(self) -> bool {
+        matches!(self, Self::Reader(_) | Self::Monitor)
+    }
 }
 
 #[cfg(test)]

@@ -90,7 +90,7 @@ impl Selection {
     ) -> Result<Listing> {
         let Self { bank, region, from, to, limit, cursor } = self;
         let owner = (bank.or_else(|| query.account.as_ref()?.split(':').nth(1)?.parse().ok()))
-            .or_else(|| options.credential.as_ref()?.strip_prefix("bank-")?.parse().ok());
+            .or_else(|| options.parse_credential_bank());
         let default = owner.map_or_else(|| "auditor".to_owned(), |bank| format!("bank-{bank}"));
         let session = options.open_session(credential.unwrap_or(&default))?;
         let region = match region.or_else(|| Some(query.account.as_ref()?.get_region().to_owned()))

@@ -44,6 +44,35 @@ fn assert_forbidden<T: std::fmt::Debug>(result: Result<T, Error>, expected_cause
 }
 
 #[tokio::test]
+async fn reader_and_monitor_read_only_their_scope_and_cannot_pay() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let reader = create_credential(&cluster, "bank-1-reader", "bank-1-reader").await;
+    let monitor = create_credential(&cluster, "monitor", "monitor").await;
+    let read = async |client: &Client, path: &str| {
+        client.send_raw_request("sg", Method::GET, path, "").await
+    };
+    assert_forbidden(read(&reader, "/v1/accounts/sg:1:1").await, "is not recorded");
+    for certificate in ["bank-1-reader/bank-1-reader.pem", "monitor/monitor.pem"] {
+        cluster.run_json(&format!("admin credential issue {certificate} --holder job")).await;
+    }
+
+    let request = build_transfer("sg:1:1", "sg:2:1", 10);
+    assert_forbidden(reader.send_transfer(&request).await, "only GET requests and lookups");
+    assert_forbidden(monitor.send_transfer(&request).await, "only the status and the metrics");
+    assert_forbidden(read(&reader, "/v1/accounts/sg:2:1").await, "bank 2");
+    assert_forbidden(read(&monitor, "/v1/accounts/sg:1:1").await, "only the status");
+    let account = cluster.run_json("account show sg:1:1 --credential bank-1-reader").await;
+    assert_eq!(account["available"], "100", "{account}");
+    // The listing takes its bank and region from the credential's name.
+    let accounts = cluster.run_text("account list --credential bank-1-reader").await;
+    assert!(accounts.contains("sg:1:1") && !accounts.contains("sg:2:1"), "{accounts}");
+    read(&monitor, "/metrics").await.unwrap();
+    monitor.get_status("fra").await.unwrap();
+}
+
+#[tokio::test]
 async fn rotation_keeps_outcomes_and_stops_the_old_credential_in_every_region() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     cluster.open_account("sg:1:1", 100).await;

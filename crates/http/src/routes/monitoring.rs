@@ -43,19 +43,20 @@ fn is_active<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> boo
 }
 
 fn is_privileged<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> bool {
-    matches!(identity.principal, Principal::Operator | Principal::Auditor)
+    matches!(identity.principal, Principal::Operator | Principal::Auditor | Principal::Monitor)
         && is_active(service, identity)
 }
 
 /// Returns the status without what `identity` may not see.
 fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> api::Status {
-    let shows_transfers = is_privileged(service, identity);
+    let shows_amounts = is_privileged(service, identity);
+    let shows_transfers = shows_amounts && identity.principal != Principal::Monitor;
     let mut status = service.get_status(shows_transfers);
     status.mark_blocked_links();
-    if !shows_transfers {
+    if !shows_amounts {
         status.withhold_amounts();
         let own_bank = match identity.principal {
-            Principal::Bank(bank) => Some(bank),
+            Principal::Bank(bank) | Principal::Reader(bank) => Some(bank),
             Principal::Treasury => Some(BankId::TREASURY),
             _ => None,
         };

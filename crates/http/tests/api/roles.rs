@@ -12,6 +12,8 @@ use crate::support::{Cluster, build_transfer};
 const CREDENTIALS: [&str; 7] =
     ["bank-1", "bank-2", "bank-3", "treasury", "operator", "auditor", "replica"];
 
+const MONITOR_PATHS: [&str; 5] = ["/v1/status", "/metrics", "/healthz", "/readyz", "/openapi.json"];
+
 const STATUS_QUERY: &str = r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03">
 <FIToFIPmtStsReq><GrpHdr><MsgId>1</MsgId><CreDtTm>2027-01-08T00:00:00Z</CreDtTm></GrpHdr>
 <TxInf><OrgnlEndToEndId>1</OrgnlEndToEndId></TxInf></FIToFIPmtStsReq></Document>"#;
@@ -121,16 +123,22 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         routes.iter().map(|(path, body, _)| (*path, body.is_some())),
     )
     .await;
-    for credential in CREDENTIALS {
+    for credential in CREDENTIALS.into_iter().chain(["bank-1-reader", "bank-2-reader", "monitor"]) {
         let client = cluster.create_client(credential).with_retries(false);
         for (path, body, permitted) in &routes {
+            let is_read = body.is_none() || path.ends_with("/lookup");
             let method = if body.is_some() { Method::POST } else { Method::GET };
             let body = body.as_ref().map(format_body).unwrap_or_default();
             let submission_count = cluster.lock_state("sg").submissions.len();
             let result = client.send_raw_request("sg", method, path, body).await;
             let status =
                 result.as_ref().err().and_then(Error::get_problem).map(|problem| problem.status);
-            if permitted.contains(&credential) {
+            let is_permitted = match credential.strip_suffix("-reader") {
+                Some(bank) => is_read && permitted.contains(&bank),
+                None if credential == "monitor" => MONITOR_PATHS.contains(path),
+                None => permitted.contains(&credential),
+            };
+            if is_permitted {
                 // The test's backend has no data for some routes.
                 let has_reached_backend = result.is_ok() || matches!(status, None | Some(404));
                 assert!(has_reached_backend, "{credential}, {path}: {result:?}");
@@ -228,9 +236,14 @@ async fn only_operator_and_auditor_get_evidence_that_contains_transfers() {
         Alarm { region: RegionId(1), kind, evidence: Vec::new(), proof }.into()
     };
     cluster.lock_state("sg").alarms = [Stream::Holds, Stream::Outcomes].map(build_alarm).into();
-    for (credential, is_withheld) in
-        [("bank-1", true), ("treasury", true), ("operator", false), ("auditor", false)]
-    {
+    for (credential, is_withheld) in [
+        ("bank-1", true),
+        ("bank-1-reader", true),
+        ("monitor", true),
+        ("treasury", true),
+        ("operator", false),
+        ("auditor", false),
+    ] {
         let alarms = cluster.create_client(credential).get_status("sg").await.unwrap().alarms;
         let actual =
             alarms.iter().map(|alarm| (alarm.evidence.is_none(), alarm.is_evidence_withheld));

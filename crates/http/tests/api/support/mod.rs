@@ -179,7 +179,9 @@ fn write_trust_files(directory: &Path, genesis: &Genesis) -> ClusterFile {
     authority.issue_replica("sg", 0, &["127.0.0.1"], &get_credential("replica")).unwrap();
     let mut credentials = BTreeMap::from([("replica".into(), get_credential("replica"))]);
     let banks = (1..=3).map(|bank| Principal::Bank(BankId(bank)));
-    for principal in banks.chain([Principal::Treasury, Principal::Operator, Principal::Auditor]) {
+    let readers = [1, 2].map(|bank| Principal::Reader(BankId(bank)));
+    let roles = [Principal::Treasury, Principal::Operator, Principal::Auditor, Principal::Monitor];
+    for principal in banks.chain(readers).chain(roles) {
         let name = zledger_config::get_credential_name(principal);
         authority.issue_client(principal, &get_credential(&name)).unwrap();
         credentials.insert(name.clone(), get_credential(&name));

@@ -149,7 +149,7 @@ fn visit_command_subjects(action: &AdminAction, mut visit: impl FnMut(BankId, Op
             change.bank.into_iter().for_each(|bank| visit(bank, None))
         }
         AdminAction::IssueCredential { record, .. } => {
-            if let Principal::Bank(bank) = record.principal {
+            if let Principal::Bank(bank) = record.principal.get_read_scope() {
                 visit(bank, None);
             }
         }
