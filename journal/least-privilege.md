@@ -21,8 +21,15 @@ bank's batches. A pacs.028 is refused, because it shares its route with payments
 The monitor gets amounts and usage counters, as the auditor did, but not the evidence of an alarm that
 lists transfers.
 
-Left: `cluster.json` and `dev up` do not list the new roles by themselves; `audit watch` with a reader
-has no test; the independent checker uses neither role; the OpenAPI descriptions of `principal` and two
+A wrong guess: that two more fields would do for the Go verifier. It also checks that a value has its
+lowest version, and `RecordInitialCredentials` encodes a role as its name, which no variant sample covers.
+
+Checked by hand on two regions of one replica: a reader's `audit watch`, `reconcile` and Python SDK reads,
+`audit replay` of a history with both roles, and a scrape with `deploy/prometheus.yml`.
+
+Left: `checks/monitoring` now issues a monitor, and has not run since; nothing ran during an outage or an
+upgrade; a refusal by a read handler names a reader as `bank-N`; `cluster.json` and `dev up` do not list the new roles by themselves;
+the independent checker uses neither role; the OpenAPI descriptions of `principal` and two
 error messages still name only four roles. Whoever writes a trust root by hand can list a new role in
 it, which no version check covers.
 

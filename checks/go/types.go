@@ -3,6 +3,7 @@ package verifier
 import (
 	"math"
 	"reflect"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -191,8 +192,8 @@ type adminAction struct {
 			enum
 			Bank                        *uint16
 			Treasury, Operator, Auditor *struct{}
-			Reader                      *uint16
-			Monitor                     *struct{}
+			Reader                      *uint16   `version:"4"`
+			Monitor                     *struct{} `version:"4"`
 		}
 		Holder      string
 		ExpiresAtMs uint64
@@ -206,11 +207,11 @@ type adminAction struct {
 	ActivateProtocolVersion *activation `version:"2"`
 	ResetTime               *struct{}   `version:"2"`
 
-	RecordInitialCredentials *[]initialCredential `version:"2"`
-	SetLimits                *limitChange         `version:"2"`
-	ResumeLocalWrites        *struct{}            `version:"2"`
-	SetDetour                *detourChange        `version:"4"`
-	SetSuspension            *suspensionChange    `version:"4"`
+	RecordInitialCredentials *credentialListing `version:"2"`
+	SetLimits                *limitChange       `version:"2"`
+	ResumeLocalWrites        *struct{}          `version:"2"`
+	SetDetour                *detourChange      `version:"4"`
+	SetSuspension            *suspensionChange  `version:"4"`
 
 	ApproveReadmission *readmissionRequest `version:"4"`
 	ClearShortfalls    *shortfallClearance `version:"4"`
@@ -242,6 +243,17 @@ type initialCredential struct {
 	ID          [32]byte
 	Principal   string
 	ExpiresAtMs uint64
+}
+
+type credentialListing struct{ Credentials []initialCredential }
+
+func (value credentialListing) getVersion() byte {
+	for _, credential := range value.Credentials {
+		if credential.Principal == "monitor" || strings.HasSuffix(credential.Principal, "-reader") {
+			return 4
+		}
+	}
+	return 2
 }
 
 type limitChange struct {

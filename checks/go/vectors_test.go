@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"os"
@@ -130,6 +131,23 @@ func TestEveryVariantOfTheVectorsIsDecoded(t *testing.T) {
 			requireSuccess(t, err)
 			requireSuccess(t, decodeValue(data, target))
 		})
+	}
+}
+
+func TestListingOfAReadOnlyRoleHasVersion4(t *testing.T) {
+	var vectors []vector
+	readJSONFile(t, filepath.Join(vectorDirectory, "variants.json"), &vectors)
+	var sample []byte
+	for _, v := range vectors {
+		if v.Name == "Event/Request=0/Administer=6/RecordInitialCredentials=10" {
+			sample, _ = hex.DecodeString(v.Bytes)
+		}
+	}
+	for _, role := range []string{"\x07monitor", "\x0dbank-1-reader"} {
+		data := bytes.Replace(sample, []byte("\x08operator"), []byte(role), 1)
+		requireEqual(t, "the refusal at version 2", decodeValue(data, &event{}) != nil, true)
+		data[1] = 4
+		requireSuccess(t, decodeValue(data, &event{}))
 	}
 }
 
