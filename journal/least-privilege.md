@@ -27,10 +27,11 @@ lowest version, and `RecordInitialCredentials` encodes a role as its name, which
 Checked by hand on two regions of one replica: a reader's `audit watch`, `reconcile` and Python SDK reads,
 `audit replay` of a history with both roles, and a scrape with `deploy/prometheus.yml`.
 
-Left: `checks/monitoring` now issues a monitor, and has not run since; nothing ran during an outage or an
-upgrade; a refusal by a read handler names a reader as `bank-N`; `cluster.json` and `dev up` do not list the new roles by themselves;
-the independent checker uses neither role; the OpenAPI descriptions of `principal` and two
-error messages still name only four roles. Whoever writes a trust root by hand can list a new role in
+A client finds an unlisted credential in `credentials/` by its name. Generating both roles in `dev up` was rejected: the
+trust root would list them, and a ledger that starts below version 4 cannot have them.
+
+Left: nothing ran during an upgrade; a refusal by a read handler names a reader as `bank-N`;
+the independent checker uses neither role. Whoever writes a trust root by hand can list a new role in
 it, which no version check covers.
 
 ## A second approval (design only, not built)

@@ -81,7 +81,9 @@ async function startPrometheus() {
   await cluster.runCommand(
     "certificate sign credentials/monitor.csr --client monitor --authority .",
   );
-  await cluster.runCommand("admin credential issue credentials/monitor.pem --holder prometheus");
+  await cluster.runCommand(
+    "admin credential issue credentials/monitor.pem --holder prometheus --timeout 60",
+  );
   const replicas = Object.values(cluster.regions).flatMap((region) => region.replicas);
   const files = {
     "prometheus.yml": readSource("deploy/prometheus.yml").replaceAll("15s", "1s"),

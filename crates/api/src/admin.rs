@@ -67,7 +67,7 @@ pub enum AdminAction {
     IssueCredential {
         /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
         credential: String,
-        /// Its role: `bank-N`, `treasury`, `operator` or `auditor`.
+        /// Its role: `bank-N`, `bank-N-reader`, `treasury`, `operator`, `auditor` or `monitor`.
         principal: String,
         /// Who holds the private key, in 1 to 140 bytes without control characters.
         holder: String,
@@ -180,7 +180,7 @@ pub enum AdminAction {
 pub struct InitialCredential {
     /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
     pub credential: String,
-    /// Its role: `bank-N`, `treasury`, `operator` or `auditor`.
+    /// Its role: `bank-N`, `bank-N-reader`, `treasury`, `operator`, `auditor` or `monitor`.
     pub principal: String,
     /// When it expires.
     #[schema(value_type = String, format = DateTime)]

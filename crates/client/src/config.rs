@@ -63,7 +63,7 @@ impl ClientConfig {
 
     /// Builds the configuration of the credential called `name` in `cluster`, such as `bank-17`.
     pub fn from_cluster_file(cluster: &ClusterFile, name: &str) -> Result<Self, Error> {
-        let Credential { certificate, key } = cluster.credentials.get(name).ok_or_else(|| {
+        let Credential { certificate, key } = cluster.find_credential(name).ok_or_else(|| {
             Error::InvalidArgument(format!("the cluster file has no credential {name:?}"))
         })?;
         let regions = cluster.regions.iter().map(|(name, region)| {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::ConfigError;
 use crate::files::{read_json, resolve_paths, write_json};
+use crate::layout::get_client_credential;
 
 /// The contents of `cluster.json`. On disk, paths are relative to the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +18,7 @@ pub struct ClusterFile {
     pub trust_root: PathBuf,
     /// The regions by name. Their indexes are in the trust root.
     pub regions: BTreeMap<String, RegionEntry>,
-    /// Client credentials by principal: `bank-17`, `treasury`, `operator` or `auditor`.
+    /// Client credentials by name, such as `bank-17`. See [`Self::find_credential`].
     pub credentials: BTreeMap<String, Credential>,
 }
 
@@ -73,6 +74,15 @@ impl ClusterFile {
         let roots = [&mut file.ca_certificate, &mut file.trust_root];
         resolve_paths(path, roots.into_iter().chain(data_directories).chain(credentials))?;
         Ok(file)
+    }
+
+    /// Returns the listed credential `name`, or else `credentials/NAME.pem` and `.key` in the trust
+    /// root's directory, if that key exists.
+    pub fn find_credential(&self, name: &str) -> Option<Credential> {
+        self.credentials.get(name).cloned().or_else(|| {
+            let credential = get_client_credential(self.trust_root.parent()?, name);
+            credential.key.exists().then_some(credential)
+        })
     }
 
     /// Writes the file to `path` atomically, with its paths unchanged.

@@ -45,7 +45,7 @@ pub fn identify_client(certificate: &CertificateDer<'_>) -> Option<ClientIdentit
 /// Like [`identify_client`], for the PEM file at `path`.
 pub fn read_client_identity(path: &Path) -> Result<ClientIdentity, ConfigError> {
     let identity = identify_client(&load_certificates(path)?[0]);
-    identity.ok_or("the certificate names no bank, treasury, operator or auditor").with_path(path)
+    identity.ok_or("the certificate names no client role").with_path(path)
 }
 
 /// Returns the distinguished name of the authority that signed `certificate`.

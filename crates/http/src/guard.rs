@@ -108,7 +108,7 @@ async fn admit_request<B: Backend>(
     body: &mut Body,
 ) -> Result<Admission<B>> {
     let &identity = parts.extensions.get::<ClientIdentity>().ok_or_else(|| {
-        let detail = "the client certificate names no bank, treasury, operator or auditor";
+        let detail = "the client certificate names no client role";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
     let check = CredentialCheck { backend: service.backend.clone(), identity };

@@ -186,7 +186,7 @@ impl Session {
     }
 
     pub(super) fn read_credential_id(&self) -> Result<zledger_types::CredentialId> {
-        let certificate = &self.cluster.credentials[&self.credential_name].certificate;
+        let certificate = &self.config.certificate;
         Ok(read_client_identity(certificate)?.credential)
     }
 }

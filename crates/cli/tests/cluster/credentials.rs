@@ -31,7 +31,21 @@ pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) ->
         ["pem", "key"].map(|extension| path.with_file_name(format!("{name}/{role}.{extension}")));
     file.credentials.insert(name.to_owned(), Credential { certificate, key });
     file.save(&path).unwrap();
-    let config = ClientConfig::from_cluster_file(&file, name).unwrap();
+    create_client(&file, name)
+}
+
+/// Has a new key in the directory `credentials` signed for `role`, without changing the cluster file.
+async fn create_unlisted_credential(cluster: &TestCluster, role: &str) -> Client {
+    cluster.run_text(&format!("certificate request --client {role} --directory credentials")).await;
+    cluster
+        .run_text(&format!("certificate sign credentials/{role}.csr --client {role} --authority ."))
+        .await;
+    let path = cluster.controller.get_directory().join(ClusterFile::FILE_NAME);
+    create_client(&ClusterFile::load(&path).unwrap(), role)
+}
+
+fn create_client(file: &ClusterFile, name: &str) -> Client {
+    let config = ClientConfig::from_cluster_file(file, name).unwrap();
     Client::new(&ClientConfig { timeout: TIMEOUT, liveness_timeout: TIMEOUT, ..config }).unwrap()
 }
 
@@ -48,13 +62,13 @@ async fn reader_and_monitor_read_only_their_scope_and_cannot_pay() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
-    let reader = create_credential(&cluster, "bank-1-reader", "bank-1-reader").await;
-    let monitor = create_credential(&cluster, "monitor", "monitor").await;
+    let reader = create_unlisted_credential(&cluster, "bank-1-reader").await;
+    let monitor = create_unlisted_credential(&cluster, "monitor").await;
     let read = async |client: &Client, path: &str| {
         client.send_raw_request("sg", Method::GET, path, "").await
     };
     assert_forbidden(read(&reader, "/v1/accounts/sg:1:1").await, "is not recorded");
-    for certificate in ["bank-1-reader/bank-1-reader.pem", "monitor/monitor.pem"] {
+    for certificate in ["credentials/bank-1-reader.pem", "credentials/monitor.pem"] {
         cluster.run_json(&format!("admin credential issue {certificate} --holder job")).await;
     }
 

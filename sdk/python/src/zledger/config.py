@@ -27,21 +27,30 @@ class Config:
 
     @classmethod
     def load(cls, cluster_file: str | PathLike[str], credential: str) -> Self:
-        """Read `cluster.json`, or that file in a directory, for a `credential` such as `bank-1`."""
+        """Read `cluster.json`, or that file in a directory, for a `credential` such as `bank-1`.
+
+        An unlisted one is `credentials/NAME.pem` and `.key` in the trust root's directory.
+        """
         path = Path(cluster_file)
         path = path / "cluster.json" if path.is_dir() else path
         document = json.loads(path.read_bytes())
-        if credential not in document["credentials"]:
-            raise ValueError(f"{path} has no credential {credential!r}")
+        trust_root = path.parent / document["trust_root"]
+        if files := document["credentials"].get(credential):
+            certificate, key = path.parent / files["certificate"], path.parent / files["key"]
+        else:
+            directory = trust_root.parent / "credentials"
+            certificate, key = directory / f"{credential}.pem", directory / f"{credential}.key"
+            if not key.exists():
+                raise ValueError(f"{path} has no credential {credential!r}")
         return cls(
             regions={
                 name: [replica["url"] for replica in region["replicas"]]
                 for name, region in document["regions"].items()
             },
             ca_certificate=path.parent / document["ca_certificate"],
-            certificate=path.parent / document["credentials"][credential]["certificate"],
-            key=path.parent / document["credentials"][credential]["key"],
-            trust_root=path.parent / document["trust_root"],
+            certificate=certificate,
+            key=key,
+            trust_root=trust_root,
             state_directory=_locate_state_directory(path),
             credential_name=credential,
         )

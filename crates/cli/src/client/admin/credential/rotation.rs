@@ -50,14 +50,15 @@ pub async fn rotate_credential(
 
 /// Returns whether the cluster file's credential `name` is on this machine, and has `id`.
 fn has_id(session: &Session, name: &str, id: &str) -> bool {
-    let identity = read_client_identity(&session.cluster.credentials[name].certificate);
-    identity.is_ok_and(|identity| identity.credential.to_string() == id)
+    let files = session.cluster.find_credential(name);
+    let identity = files.and_then(|files| read_client_identity(&files.certificate).ok());
+    identity.is_some_and(|identity| identity.credential.to_string() == id)
 }
 
 /// Returns `administrator` with the cluster file's credential that has `id`, if there is one.
 fn connect_with_id(administrator: &Administrator, id: &str) -> Result<Option<Administrator>> {
     let session = &administrator.session;
-    let mut names = session.cluster.credentials.keys();
+    let mut names = session.cluster.credentials.keys().chain([&session.credential_name]);
     let Some(credential_name) = names.find(|name| has_id(session, name, id)).cloned() else {
         return Ok(None);
     };
