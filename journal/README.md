@@ -94,6 +94,7 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 - [Suspending a bank, and recording senders](suspension-and-attribution.md)
 - [Changing replicas and keys](membership.md)
 - [Only listed credentials and replicas](listed-identities.md)
+- [Read-only roles and the second approval](least-privilege.md)
 - [Replacing the certificate authority](authority-rollover.md)
 - [DNS names of replicas](dns-names.md)
 - [Monitoring](monitoring.md)
