@@ -103,6 +103,13 @@ revocation is repeated, because it is irreversible. A partial set of freezes may
 | The runbook had banks resend rejected and cancelled transfers, which could then settle | The promise check | Only `settled` and `held` ones |
 | A ledger of one region accepted a request that no auditor would accept | Reading | It is refused |
 
+The drill on real processes failed once in CI, on a resend that got `refunded`, `cancelled`. Its backup ended in the 25 ms between a hold and
+the next signing point, and the lost region had sent nothing later. Execution accepts a cancellation in that interval on any link, so the rebuild
+must refund the hold, and the test was wrong to expect none. Refusing cancellations of holds that were made on a connected link would remove the
+case, but changes a rule of execution in three verifiers to save a bank one resend under a new id. The drill now executes the backup, asks each
+destination what it has decided, and requires exactly those refunds. With signing points 500 ms apart, the old drill fails on that assertion.
+It also left `backup follow` running, against the runbook, so that a last step could have extended the backup after the request.
+
 ## Model
 
 `crates/geo/tests/models/readmission.rs` has R, one peer, ordered cursors and two holds in each direction, with

@@ -186,7 +186,7 @@ impl Archive {
     }
 
     /// Iterates over the entries of each file and of the tail, in order. It ends after an error.
-    pub(crate) fn read_files(&self) -> impl Iterator<Item = Result<Vec<Entry>>> {
+    pub fn read_files(&self) -> impl Iterator<Item = Result<Vec<Entry>>> {
         let mut next_height = Some(1);
         std::iter::from_fn(move || {
             let height = next_height.take().filter(|&height| height <= self.manifest.height)?;

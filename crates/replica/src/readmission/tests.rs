@@ -45,6 +45,14 @@ fn create_payment(id: u8, payer_bank: u16, payee_bank: u16) -> Transfer {
     }
 }
 
+fn create_outgoing_payment(id: u8) -> Transfer {
+    Transfer {
+        debit_account: create_account(SG, 2),
+        credit_account: create_account(FRA, 2),
+        ..create_payment(id, 1, 1)
+    }
+}
+
 fn create_return(original: &Transfer) -> Transfer {
     let (status, position) = (Status::Settled, Position { height: 9, index: 0 });
     let record = TransferRecord { transfer: original.clone(), status, position, time_ms: 0 };
@@ -154,11 +162,7 @@ impl Fixture {
 
     fn send_lost_hold(&mut self, id: u8, time_ms: u64) {
         self.lost.execute(Block { time_ms, ..Block::default() });
-        self.lost.submit(Request::Transfer(Transfer {
-            debit_account: create_account(SG, 2),
-            credit_account: create_account(FRA, 2),
-            ..create_payment(id, 1, 1)
-        }));
+        self.lost.submit(Request::Transfer(create_outgoing_payment(id)));
     }
 
     fn collect_evidence(&mut self, backup: &Ledger) -> EvidenceCollector {
@@ -227,6 +231,17 @@ impl Fixture {
         };
         let (Chain { ledger, outbox, .. }, last) = (backup, Entry::default());
         Ok((plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options)?, peers))
+    }
+
+    /// Readmits `sg` from a backup with one hold of 100 on a connected link, which a signing point
+    /// may follow. Returns the balances of its payer, and the reason of its cancellation.
+    fn readmit_with_hold(&mut self, has_signing_point: bool) -> ((u64, u64), Option<Reason>) {
+        let mut backup = Chain::new(&self.genesis, SG);
+        backup.submit(Request::Transfer(create_outgoing_payment(1)));
+        backup.execute(Block { is_signing_point: has_signing_point, ..Block::default() });
+        self.plan_rebuild(&mut backup, Some(HoldVerdict::Deliver)).unwrap();
+        let masks = &backup.ledger.get_view().channels[FRA.index()].cancellations.masks;
+        (backup.list_balances()[1], masks.find_reason(0))
     }
 
     /// Readmits `sg` from before its first delivery, and applies its outcomes in `fra`. Returns the
@@ -330,6 +345,26 @@ fn rebuilt_credits_are_booked_at_the_times_of_their_holds() {
         }
     }
     assert_eq!((credit_times, hold_times), (vec![0, 300, 600], vec![200, 500]));
+}
+
+/// Nothing that survives shows the lost cancellation, so every such backup must end in a refund.
+#[test]
+fn undecided_hold_after_the_last_signing_point_of_the_backup_is_cancelled() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    fixture.lost.execute(Block {
+        commands: vec![Command::Control(Control::SetHeadConfirmed(FRA, true))],
+        ..Block::default()
+    });
+    fixture.send_lost_hold(1, 0);
+    let hold = NumberedHold { sequence: 0, transfer: create_outgoing_payment(1) };
+    fixture.lost.submit(Request::Cancel(hold.into()));
+    assert_eq!(fixture.readmit_with_hold(false), ((1000, 0), Some(Reason::Cancelled)));
+}
+
+#[test]
+fn undecided_hold_before_the_last_signing_point_of_the_backup_stays_held() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    assert_eq!(fixture.readmit_with_hold(true), ((900, 100), None));
 }
 
 /// `fra` refunds by its operator's verdict a hold that the backup has credited.

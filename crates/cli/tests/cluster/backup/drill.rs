@@ -1,14 +1,23 @@
 //! The runbook's procedure for a region that loses every disk, and what auditors see afterwards.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use zledger_client::api::{OutcomeStatus, Reason, ReceiptMode, TransferRequest};
+use zledger_backup::Archive;
+use zledger_client::api::{OutcomeStatus, Reason, ReceiptMode, TransferRequest, Uuid};
+use zledger_config::load_trust_root;
+use zledger_replica::decode_block;
+use zledger_state::{Ledger, MemoryOutbox};
 use zledger_testbed::LinkOptions;
 use zledger_testbed::relay::LinkConditions;
+use zledger_types::RegionId;
+use zledger_types::view::RegionView;
 
 use super::follow::{start_follower, wait_until_complete};
 use super::{VERIFY, back_up, restore_and_recover};
@@ -47,14 +56,17 @@ pub(super) async fn write_unchecked_request(cluster: &TestCluster) {
 }
 
 pub(super) async fn readmit_region(cluster: &TestCluster, verdict: &str) {
+    plan_rebuild(cluster, verdict).await;
+    restore_region(cluster).await;
+}
+
+async fn plan_rebuild(cluster: &TestCluster, verdict: &str) {
     let start_time = Instant::now();
     for command in
         [REQUEST, APPROVE, &format!("{READMIT} --indeterminate {verdict} --justification drill")]
     {
         println!("{}{command}: at {:.1?}", cluster.run_text(command).await, start_time.elapsed());
     }
-    restore_region(cluster).await;
-    println!("ready at {:.1?}", start_time.elapsed());
 }
 
 pub(super) async fn restore_region(cluster: &TestCluster) {
@@ -99,13 +111,70 @@ pub(super) async fn audit_epoch(cluster: &TestCluster, epoch: u32) -> Value {
     report
 }
 
-/// Sends `transfers`, each of which must be settled or held.
-async fn send_batch(cluster: &TestCluster, transfers: &[TransferRequest]) {
+/// Sends `transfers`. Those in `cancelled_ids` must be refunded, and the others settled or held.
+async fn send_batch(
+    cluster: &TestCluster,
+    transfers: &[TransferRequest],
+    cancelled_ids: &BTreeSet<Uuid>,
+) {
     let reply = cluster.get_client("bank-1").send_transfers(transfers, ReceiptMode::Shared).await;
     for result in reply.unwrap().results {
         let outcome = result.into_result().unwrap();
-        assert_eq!(outcome.reason, None, "{outcome:?}");
+        let expected = cancelled_ids.contains(&outcome.id).then_some(Reason::Cancelled);
+        assert_eq!(outcome.reason, expected, "{outcome:?}");
     }
+}
+
+/// Returns the ids of those `transfers` that `region` has no record of.
+async fn list_unknown_ids(
+    cluster: &TestCluster,
+    region: &str,
+    transfers: &[TransferRequest],
+) -> Vec<Uuid> {
+    let (client, mut unknown_ids) = (cluster.get_client("bank-1"), Vec::new());
+    for chunk in transfers.chunks(4096) {
+        let ids = Vec::from_iter(chunk.iter().map(|transfer| transfer.id));
+        let found = client.lookup_transfers(region, &ids, None).await.unwrap();
+        unknown_ids.extend(ids.iter().zip(found).filter(|it| it.1.is_none()).map(|it| *it.0));
+    }
+    unknown_ids
+}
+
+/// Returns the state of `sg` after the last block of the backup in `cluster_directory`.
+fn execute_backup(cluster_directory: &Path) -> RegionView {
+    let genesis = Arc::new(load_trust_root(&cluster_directory.join("trust-root.json")).unwrap());
+    let archive = Archive::open(&cluster_directory.join("backup"), &genesis).unwrap();
+    let (mut ledger, mut outbox) = (Ledger::new(genesis, RegionId(0)), MemoryOutbox::default());
+    for entry in archive.read_files().flat_map(Result::unwrap) {
+        ledger.execute(&decode_block(&entry).unwrap(), &mut outbox).unwrap();
+    }
+    ledger.get_view()
+}
+
+/// Returns the ids of the holds that the rebuild must cancel: those that are outside their
+/// channel's tree in the backup, and that their destination has not decided. `transfers` has all
+/// that `sg` was sent, in order. The destinations must have approved, and `sg` must not run yet.
+async fn list_expected_cancellations(
+    cluster: &TestCluster,
+    transfers: &[TransferRequest],
+) -> BTreeSet<Uuid> {
+    let directory = cluster.get_directory().to_owned();
+    let backup = tokio::task::spawn_blocking(move || execute_backup(&directory)).await.unwrap();
+    let mut cancelled_ids = BTreeSet::new();
+    for (index, region) in REGIONS.into_iter().enumerate().skip(1) {
+        let holds = transfers.iter().filter(|it| it.credit_account.get_region() == region);
+        let holds = holds.take(backup.peers[index].sent_count as usize);
+        let sendable_count = backup.channels[index].cancellations.sendable_count as usize;
+        let unsent_holds = Vec::from_iter(holds.skip(sendable_count).cloned());
+        let undecided_ids = list_unknown_ids(cluster, region, &unsent_holds).await;
+        println!(
+            "{region}: {} unsent holds, {} undecided",
+            unsent_holds.len(),
+            undecided_ids.len()
+        );
+        cancelled_ids.extend(undecided_ids);
+    }
+    cancelled_ids
 }
 
 /// Each region sends `batch_size` transfers of 1 per [`BATCH_INTERVAL`], a third to each region.
@@ -134,7 +203,7 @@ async fn run_drill(replica_count: u8, batch_size: usize, stops_backup: bool) {
                 REGIONS.iter().cycle().take(batch_size).map(|region| format!("{region}:2:1"));
             let batch: Vec<_> = payees.map(|payee| build_transfer(&payer, &payee, 1)).collect();
             sent[index].borrow_mut().extend_from_slice(&batch);
-            send_batch(&cluster, &batch).await;
+            send_batch(&cluster, &batch, &BTreeSet::new()).await;
             ticks.tick().await;
         }
     };
@@ -150,6 +219,8 @@ async fn run_drill(replica_count: u8, batch_size: usize, stops_backup: bool) {
         }
         cluster.run_json(&format!("{WATCH} before.json")).await;
         lose_disks(&cluster).await;
+        // Otherwise its last step can extend the backup after the request.
+        follower.kill().await.unwrap();
     };
     let recover_region = async {
         let load_time = Instant::now();
@@ -158,26 +229,24 @@ async fn run_drill(replica_count: u8, batch_size: usize, stops_backup: bool) {
             () = lose_region => {}
         }
         let loss_time = Instant::now();
-        readmit_region(&cluster, "deliver").await;
-        // The last batch may have had no reply.
+        plan_rebuild(&cluster, "deliver").await;
         let transfers = sent[0].borrow().clone();
-        let (acknowledged, mut lost_count) = (&transfers[..transfers.len() - batch_size], 0);
-        let client = cluster.get_client("bank-1");
-        for chunk in acknowledged.rchunks(4096) {
-            let ids = Vec::from_iter(chunk.iter().map(|transfer| transfer.id));
-            let found = client.lookup_transfers("sg", &ids, None).await.unwrap();
-            lost_count += found.iter().filter(|transfer| transfer.is_none()).count();
-        }
+        let cancelled_ids = list_expected_cancellations(&cluster, &transfers).await;
+        restore_region(&cluster).await;
+        println!("ready at {:.1?}", loss_time.elapsed());
+        // The last batch may have had no reply.
+        let acknowledged = &transfers[..transfers.len() - batch_size];
+        let lost_count = list_unknown_ids(&cluster, "sg", acknowledged).await.len();
         let (total_count, duration) = (acknowledged.len(), loss_time - load_time);
         println!("lost {lost_count} of the {total_count} that sg acknowledged in {duration:.1?}");
         assert!(lost_count > 0 || !stops_backup);
         for chunk in transfers.chunks(4096) {
-            send_batch(&cluster, chunk).await;
+            send_batch(&cluster, chunk, &cancelled_ids).await;
         }
         is_done.set(true);
-        loss_time
+        (loss_time, cancelled_ids)
     };
-    let (loss_time, ..) = tokio::join!(recover_region, send_load(1), send_load(2));
+    let ((loss_time, cancelled_ids), ..) = tokio::join!(recover_region, send_load(1), send_load(2));
     let pairs = REGIONS.iter().flat_map(|source| REGIONS.map(|destination| (source, destination)));
     join_all(pairs.map(async |(source, destination)| {
         cluster.settle_transfer(&format!("{source}:1:1"), &format!("{destination}:2:1"), 1).await
@@ -187,11 +256,17 @@ async fn run_drill(replica_count: u8, batch_size: usize, stops_backup: bool) {
     assert_eq!(reconcile(&cluster).await["shortfall"], Value::Null);
     println!("reconciled at {:.1?}", loss_time.elapsed());
 
-    let counts = sent.map(|transfers| transfers.into_inner().len() as u64 + 3);
-    for (region, count) in REGIONS.iter().zip(counts) {
-        assert_eq!(cluster.get_balances(&format!("{region}:1:1")).await, (BALANCE - count, 0));
-        let credit_count = counts.iter().sum::<u64>() / 3;
-        assert_eq!(cluster.get_balances(&format!("{region}:2:1")).await, (credit_count, 0));
+    let mut paid = sent.map(RefCell::into_inner).concat();
+    paid.retain(|transfer| !cancelled_ids.contains(&transfer.id));
+    for region in REGIONS {
+        // Each account also has 3 transfers that tested the directions.
+        let count_transfers = |account: &str| {
+            let accounts = paid.iter().flat_map(|it| [&it.debit_account, &it.credit_account]);
+            accounts.filter(|id| id.as_str() == account).count() as u64 + 3
+        };
+        let (payer, payee) = (format!("{region}:1:1"), format!("{region}:2:1"));
+        assert_eq!(cluster.get_balances(&payer).await, (BALANCE - count_transfers(&payer), 0));
+        assert_eq!(cluster.get_balances(&payee).await, (count_transfers(&payee), 0));
     }
     audit_ledger(&cluster).await;
     cluster.check_invariants().await;
