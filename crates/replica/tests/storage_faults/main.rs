@@ -17,6 +17,7 @@ mod members;
 mod monitoring;
 mod old_blocks;
 mod other_cluster;
+mod pacing;
 mod preconditions;
 mod proofs;
 mod quarantine;
