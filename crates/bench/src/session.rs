@@ -190,6 +190,8 @@ impl Session {
     pub async fn lookup_transfers(&self, transfers: &[Transfer]) -> Result<Vec<Option<Outcome>>> {
         let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
         let client = self.get_owner(transfers[0].debit);
+        // The finality probe polls with this, and must not measure a follower's lag.
+        let client = client.with_spreading(false);
         let replies = client.lookup_transfers(self.get_region_name(), &ids, None).await;
         let replies = replies.map_err(|error| self.record_error("transfer_lookup", error))?;
         ensure!(

@@ -23,6 +23,7 @@ use crate::{
     receipts::Verifier,
     region::{ConnectionClass, Region},
     retry::{Call, RetryPolicy},
+    spreading::execute_spread_read,
 };
 
 /// A client for one credential. Clones are cheap, and share connections and `min_checkpoint`.
@@ -31,6 +32,7 @@ pub struct Client {
     routes: Arc<Routes>,
     state: Arc<LedgerState>,
     policy: RetryPolicy,
+    spreads_reads: bool,
 }
 
 /// What the client knows about the ledger.
@@ -57,9 +59,9 @@ impl LedgerState {
 
 struct Routes {
     tls: TlsConnector,
-    regions: BTreeMap<String, Region>,
+    regions: BTreeMap<String, Arc<Region>>,
     /// If set, it gets every request, whichever region the request belongs to.
-    pinned: Option<Region>,
+    pinned: Option<Arc<Region>>,
 }
 
 impl Client {
@@ -71,7 +73,8 @@ impl Client {
             if urls.is_empty() {
                 return Err(Error::InvalidArgument(format!("region {name:?} has no replica URL")));
             }
-            regions.insert(name.clone(), Region::new(urls, &tls, Some(config.liveness_timeout))?);
+            let region = Region::new(urls, &tls, Some(config.liveness_timeout))?;
+            regions.insert(name.clone(), Arc::new(region));
         }
         Ok(Self {
             routes: Arc::new(Routes { tls, regions, pinned: None }),
@@ -81,6 +84,7 @@ impl Client {
                 retries_enabled: true,
                 restarts_timeout: |_| false,
             },
+            spreads_reads: true,
         })
     }
 
@@ -105,6 +109,12 @@ impl Client {
         Self { policy: RetryPolicy { retries_enabled, ..self.policy }, ..self.clone() }
     }
 
+    /// Returns a clone that sends reads of transfers and proofs above 50 a second to followers,
+    /// which is the default, or all of them to the leader. A client without retries never spreads.
+    pub fn with_spreading(&self, spreads_reads: bool) -> Self {
+        Self { spreads_reads, ..self.clone() }
+    }
+
     /// Returns a clone that passes the problem of each 429 to `restarts_timeout`. If that returns
     /// true, the call waits for `Retry-After` however long it is, and its timeout starts again.
     pub fn with_timeout_restart(&self, restarts_timeout: fn(&Problem) -> bool) -> Self {
@@ -124,7 +134,7 @@ impl Client {
     /// Like [`Self::pin_replica`], for a replica that the configuration need not list.
     pub fn pin_url(&self, url: &str) -> Result<Self, Error> {
         let tls = self.routes.tls.clone();
-        let pinned = Some(Region::new(&[url.to_owned()], &tls, None)?);
+        let pinned = Some(Arc::new(Region::new(&[url.to_owned()], &tls, None)?));
         let routes = Arc::new(Routes { tls, regions: BTreeMap::new(), pinned });
         Ok(Self { routes, ..self.with_retries(false) })
     }
@@ -205,7 +215,21 @@ impl Client {
         decode_reply(&call, &self.execute_call(region, &call).await?)
     }
 
-    fn get_region(&self, name: &str) -> Result<&Region, Error> {
+    /// Like [`Self::send_call`], for a small read that a follower may answer within `hedge_delay`.
+    pub(crate) async fn send_spread_read<Reply: DeserializeOwned>(
+        &self,
+        region: &str,
+        call: Call,
+        hedge_delay: Duration,
+    ) -> Result<Reply, Error> {
+        if !(self.spreads_reads && self.policy.retries_enabled) {
+            return self.send_call(region, call).await;
+        }
+        let region = self.get_region(region)?;
+        decode_reply(&call, &execute_spread_read(&call, region, self.policy, hedge_delay).await?)
+    }
+
+    fn get_region(&self, name: &str) -> Result<&Arc<Region>, Error> {
         let Routes { regions, pinned, .. } = &*self.routes;
         pinned.as_ref().or_else(|| regions.get(name)).ok_or_else(|| {
             let names: Vec<_> = regions.keys().collect();

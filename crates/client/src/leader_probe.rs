@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::{Method, uri::PathAndQuery};
+use http::uri::PathAndQuery;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use zledger_api::LEADER_HEADER;
@@ -44,6 +43,11 @@ impl LeaderProbe {
         let latency = last_time - attempt_time;
         let min_latency = successes.map_or(latency, |successes| successes.min_latency.min(latency));
         *successes = Some(Successes { last_time, min_latency });
+    }
+
+    /// Returns the lowest latency of a successful attempt, or zero before the first.
+    pub fn get_min_latency(&self) -> Duration {
+        self.successes.lock().map_or(Duration::ZERO, |successes| successes.min_latency)
     }
 
     /// Returns once `region` prefers a leader other than the silent replica at `index`.
@@ -106,18 +110,8 @@ async fn ask_for_leader(
     silent_index: usize,
     connection_class: ConnectionClass,
 ) -> Option<()> {
-    let path = PathAndQuery::from_static("/healthz");
-    let call = Call {
-        method: Method::GET,
-        path,
-        body: Bytes::new(),
-        connection_class: ConnectionClass::Single,
-        is_write: false,
-    };
-    let connection = region.replicas[asked_index].get_connection(ConnectionClass::Single);
-    let (request, _) = call.build_request(&connection.dialer.authority);
-    let sender = connection.get_sender().await.ok()?;
-    let response = connection.send_request(sender, request).await.ok()?;
+    let call = Call::build_read(PathAndQuery::from_static("/healthz"));
+    let response = call.send_once(&region.replicas[asked_index]).await.ok()?;
     if let Some(url) = response.headers().get(LEADER_HEADER)
         && let Some(index) =
             region.find_replica(url.as_bytes()).filter(|&replica| replica != silent_index)

@@ -49,6 +49,7 @@ mod region;
 mod replies;
 mod retry;
 mod returns;
+mod spreading;
 
 pub use activity::{FeedQuery, StatementQuery};
 pub use client::Client;

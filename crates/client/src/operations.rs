@@ -15,9 +15,13 @@ use crate::replies::{
     accept_reply, check_account_read, check_field, check_lookup, check_option, check_transfer_key,
     create_unverified_write_error,
 };
+use crate::spreading::{PROOF_HEDGE_DELAY, READ_HEDGE_DELAY};
 use crate::{
     Client, Error, client::parse_path, receipts::Sent, region::ConnectionClass, retry::Call,
 };
+
+/// A follower may get a lookup of up to this many transfers. A larger one would outlast its hedge delay.
+const MAX_SPREAD_LOOKUP_IDS: usize = 64;
 
 /// Writes. A batch goes to the region of its first item, and all its items must belong there.
 impl Client {
@@ -247,9 +251,9 @@ impl Client {
     /// Reads up to 8,192 accounts of one region in one linearizable read.
     pub async fn lookup_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, Error> {
         let region = get_first(ids)?.get_region();
-        let accounts =
-            self.send_lookup(region, "/v1/accounts/lookup", ids, Origin::default()).await?;
-        accept_reply(accounts, |accounts| {
+        let call = build_lookup("/v1/accounts/lookup", ids, Origin::default());
+        let reply: LookupReply<Account> = self.send_call(region, call).await?;
+        accept_reply(reply.results, |accounts| {
             check_lookup(accounts, ids, |account: &Account, id| {
                 check_field("account", &account.id, id)
             })
@@ -265,7 +269,9 @@ impl Client {
     ) -> Result<Transfer, Error> {
         let origin = origin.into();
         let path = append_query(format!("/v1/transfers/{id}"), origin.list_parameters());
-        let transfer = accept_reply(self.send_read(region, path).await?, |transfer: &Transfer| {
+        let call = Call::build_read(parse_path(path)?);
+        let transfer = self.send_spread_read(region, call, READ_HEDGE_DELAY).await?;
+        let transfer = accept_reply(transfer, |transfer: &Transfer| {
             check_transfer_key((transfer.id, &transfer.debit_account), id, origin)
         })?;
         self.check_transfer(region, &transfer).await.map_err(Error::InvalidReply)?;
@@ -280,12 +286,17 @@ impl Client {
         origin: impl Into<Origin<'_>>,
     ) -> Result<Vec<Option<Transfer>>, Error> {
         let origin = origin.into();
-        let transfers = self.send_lookup(region, "/v1/transfers/lookup", ids, origin).await?;
+        let call = build_lookup("/v1/transfers/lookup", ids, origin);
+        let reply: LookupReply<Transfer> = if ids.len() <= MAX_SPREAD_LOOKUP_IDS {
+            self.send_spread_read(region, call, READ_HEDGE_DELAY).await?
+        } else {
+            self.send_call(region, call).await?
+        };
         let check_transfer = |transfer: &Transfer, &id: &Uuid| {
             check_transfer_key((transfer.id, &transfer.debit_account), id, origin)?;
             self.check_region(&transfer.position.region, region)
         };
-        accept_reply(transfers, |transfers| check_lookup(transfers, ids, check_transfer))
+        accept_reply(reply.results, |transfers| check_lookup(transfers, ids, check_transfer))
     }
 
     /// Fetches a transfer's proof against `checkpoint`, by default the latest.
@@ -304,7 +315,9 @@ impl Client {
             ("checkpoint", checkpoint.map(|checkpoint| checkpoint.to_string())),
         ];
         let path = append_query(format!("/v1/transfers/{id}/proof"), parameters);
-        accept_reply(self.send_read(region, path).await?, |proof: &Proof| {
+        let call = Call::build_read(parse_path(path)?);
+        let proof = self.send_spread_read(region, call, PROOF_HEDGE_DELAY).await?;
+        accept_reply(proof, |proof: &Proof| {
             check_transfer_key((proof.transfer.id, &proof.transfer.debit_account), id, origin)?;
             check_option("checkpoint", proof.checkpoint, checkpoint)
         })
@@ -344,30 +357,20 @@ impl Client {
         region: &str,
         path: String,
     ) -> Result<Reply, Error> {
-        let write = build_write(parse_path(path)?, Bytes::new(), ConnectionClass::Single);
-        self.send_call(region, Call { method: Method::GET, is_write: false, ..write }).await
+        self.send_call(region, Call::build_read(parse_path(path)?)).await
+    }
+}
+
+fn build_lookup<Id: Serialize>(path: &'static str, ids: &[Id], origin: Origin<'_>) -> Call {
+    #[derive(Serialize)]
+    struct BorrowedLookup<'a, Id> {
+        ids: &'a [Id],
+        #[serde(flatten)]
+        origin: Origin<'a>,
     }
 
-    async fn send_lookup<Id: Serialize, Item: DeserializeOwned>(
-        &self,
-        region: &str,
-        path: &'static str,
-        ids: &[Id],
-        origin: Origin<'_>,
-    ) -> Result<Vec<Option<Item>>, Error> {
-        #[derive(Serialize)]
-        struct BorrowedLookup<'a, Id> {
-            ids: &'a [Id],
-            #[serde(flatten)]
-            origin: Origin<'a>,
-        }
-
-        let body = encode_json(&BorrowedLookup { ids, origin });
-        let write = build_write(PathAndQuery::from_static(path), body, ConnectionClass::Batch);
-        let reply: LookupReply<Item> =
-            self.send_call(region, Call { is_write: false, ..write }).await?;
-        Ok(reply.results)
-    }
+    let write = build_json_write(path, &BorrowedLookup { ids, origin }, ConnectionClass::Batch);
+    Call { is_write: false, ..write }
 }
 
 pub(crate) fn build_write(

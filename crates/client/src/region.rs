@@ -5,12 +5,14 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
 
 use crate::{
     Error,
     connection::{Connection, Dialer},
     leader_probe::LeaderProbe,
+    spreading::ReadBalancer,
 };
 
 /// Which of a replica's connections a request uses. With one connection, the megabytes of a
@@ -41,6 +43,7 @@ pub(crate) struct Region {
     /// The leader that a reply last named, or `usize::MAX`.
     leader_index: AtomicUsize,
     pub leader_probe: LeaderProbe,
+    pub read_balancer: Mutex<ReadBalancer>,
     liveness_timeout: Option<Duration>,
     /// Whether batches start on [`ConnectionClass::SlowBatch`].
     is_link_slow: AtomicBool,
@@ -67,6 +70,7 @@ impl Region {
             preferred_index,
             leader_index,
             leader_probe,
+            read_balancer: ReadBalancer::new(urls.len()),
             liveness_timeout,
             is_link_slow,
         })

@@ -25,7 +25,7 @@ use crate::{
     Error,
     connection::{TransportError, compute_slow_upload_duration},
     failure::{Failure, classify_response},
-    region::{ConnectionClass, Region},
+    region::{ConnectionClass, Region, Replica},
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
@@ -53,7 +53,28 @@ pub(crate) struct RetryPolicy {
     pub restarts_timeout: fn(&Problem) -> bool,
 }
 
+impl RetryPolicy {
+    /// Returns the policy for the rest of a call that has already taken `elapsed`.
+    pub fn deduct_time(self, elapsed: Duration) -> Self {
+        Self { timeout: self.timeout.saturating_sub(elapsed), ..self }
+    }
+}
+
 impl Call {
+    /// Builds a `GET` with a small reply.
+    pub fn build_read(path: uri::PathAndQuery) -> Self {
+        let (body, connection_class) = (Bytes::new(), ConnectionClass::Single);
+        Self { method: Method::GET, path, body, connection_class, is_write: false }
+    }
+
+    /// Makes one attempt on the `Single` connection of `replica`, without a timeout.
+    pub async fn send_once(&self, replica: &Replica) -> Result<Response<Bytes>, TransportError> {
+        let connection = replica.get_connection(ConnectionClass::Single);
+        let (request, _) = self.build_request(&connection.dialer.authority);
+        let sender = connection.get_sender().await?;
+        connection.read_reply(connection.send_request(sender, request).await).await
+    }
+
     /// Returns the body of the first successful reply.
     pub async fn execute(&self, region: &Region, policy: RetryPolicy) -> Result<Bytes, Error> {
         let mut progress = Progress::new(self, region, policy);
@@ -138,7 +159,7 @@ impl Call {
     }
 
     /// Also returns a channel that closes once the body is written to the socket.
-    pub fn build_request(
+    fn build_request(
         &self,
         authority: &uri::Authority,
     ) -> (Request<Full<Bytes>>, oneshot::Receiver<()>) {

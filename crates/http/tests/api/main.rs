@@ -8,6 +8,7 @@ mod replies;
 mod retries;
 mod roles;
 mod slow_link;
+mod spreading;
 mod support;
 mod validation;
 mod versions;

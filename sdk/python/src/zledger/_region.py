@@ -42,6 +42,10 @@ class Region:
         self._last_success_time = time.monotonic()
         self._min_latency_seconds = min(latency_seconds, self._min_latency_seconds or float("inf"))
 
+    def get_min_latency(self) -> float:
+        """Return the lowest latency of a successful attempt in seconds, or an estimate."""
+        return self._min_latency_seconds or INITIAL_LATENCY_SECONDS
+
     def find_other_leader(
         self, http: httpx.Client, index: int, blocked_seconds: float, remaining_seconds: float
     ) -> int | None:
@@ -50,7 +54,7 @@ class Region:
         A paused leader is replaced long before a request may time out. So while a replica is
         silent, another is asked who leads. A slow replica costs only those probes.
         """
-        latency_seconds = self._min_latency_seconds or INITIAL_LATENCY_SECONDS
+        latency_seconds = self.get_min_latency()
         threshold_seconds, now = MIN_PROBE_SILENCE_SECONDS + 2 * latency_seconds, time.monotonic()
         if blocked_seconds < threshold_seconds or len(self.urls) == 1:
             return None

@@ -14,6 +14,7 @@ from pydantic import ValidationError
 
 from ._process_local import ProcessLocal
 from ._region import LEADER_HEADER, Region
+from ._spreading import PROBE_PATH, ReadBalancer
 from ._watched_socket import WatchedSocket, Watcher, watch_sockets
 from .config import Config
 from .errors import OutcomeUnknownError, RefusedError, UnavailableError, ZledgerError
@@ -31,8 +32,6 @@ DEFAULT_RETRY_AFTER_SECONDS = 1
 # After a failure that took this long, a probe of the other replicas selects the next one. Trying
 # them in sequence could spend the whole timeout on a minority.
 SLOW_FAILURE_SECONDS = 1.0
-# A linearizable read for every role. A replica without a majority refuses it after 3 s.
-PROBE_PATH = "/v1/member-sets"
 PROBE_TIMEOUT_SECONDS = 4.0
 # The most by which a refusal is expected to take longer than the previous one.
 MAX_REFUSAL_MARGIN_SECONDS = 1.0
@@ -51,6 +50,8 @@ class Call:
     is_write: bool = False
     wait_seconds: float = 0
     """How long the server may deliberately wait before it replies."""
+    follower_timeout: float | None = None
+    """If set, a follower may get this read first, for these seconds beyond the latency."""
 
 
 class Transport:
@@ -60,6 +61,7 @@ class Transport:
         self._regions = {
             name: Region(urls, random.randrange(len(urls))) for name, urls in config.regions.items()
         }
+        self._balancers = {name: ReadBalancer(region) for name, region in self._regions.items()}
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
         context = config.create_ssl_context()
         context.sslsocket_class = WatchedSocket
@@ -75,7 +77,9 @@ class Transport:
         if call.region not in self._regions:
             raise ValueError(f"unknown region {call.region!r}; expected {list(self._regions)}")
         http, region = self._http.get_value(), self._regions[call.region]
-        return _Attempts(http, region, call, timeout).run_until_final()
+        attempts = _Attempts(http, region, call, timeout)
+        body = attempts.read_from_follower(self._balancers[call.region])
+        return attempts.run_until_final() if body is None else body
 
 
 class _Attempts:
@@ -89,6 +93,24 @@ class _Attempts:
         self._refusal_seconds: float | None = None
         self._timed_out_indexes: set[int] = set()
         self._last_failure = "no attempt was made"
+
+    def read_from_follower(self, balancer: ReadBalancer) -> bytes | None:
+        """Make at most one attempt at a follower. Return `None` if the call must continue."""
+        follower_timeout = self._call.follower_timeout
+        if follower_timeout is None or (index := balancer.select_follower(self._http)) is None:
+            return None
+        silence_seconds = min(
+            follower_timeout + 2 * self._region.get_min_latency(),
+            self._timeout / len(self._region.urls),
+        )
+        with suppress(httpx.TransportError, ValidationError):
+            response, body = self._send_request(self._region.urls[index], silence_seconds)
+            if response.status_code == HTTPStatus.OK:
+                return body
+            if response.status_code == HTTPStatus.NOT_FOUND:
+                raise RefusedError(Problem.model_validate_json(body))
+        balancer.exclude_replica(index)
+        return None
 
     def run_until_final(self) -> bytes:
         while self._get_remaining_seconds() > self._get_reserved_seconds():
@@ -117,7 +139,7 @@ class _Attempts:
         url, attempt_time = self._region.urls[index], time.monotonic()
         try:
             with watch_sockets(self._create_watcher(index)):
-                response, body = self._send_request(url)
+                response, body = self._send_request(url, self._silence_seconds)
         except httpx.TransportError as error:
             if isinstance(error, httpx.TimeoutException):
                 self._timed_out_indexes.add(index)
@@ -213,13 +235,13 @@ class _Attempts:
             return OutcomeUnknownError(f"resend with the same id: {definite_error}")
         return definite_error
 
-    def _send_request(self, url: str) -> tuple[httpx.Response, bytes]:
+    def _send_request(self, url: str, silence_seconds: float) -> tuple[httpx.Response, bytes]:
         # httpx times each step separately, so every step gets only what remains of the call's time.
         timeouts: dict[str, float] = {}
 
         def start_step(name: str = "", _details: object = None) -> None:
             self._is_sent |= name.endswith("send_request_headers.started")
-            seconds = min(self._silence_seconds, self._get_remaining_seconds())
+            seconds = min(silence_seconds, self._get_remaining_seconds())
             timeouts.update(dict.fromkeys(("pool", "connect", "write", "read"), max(seconds, 1e-3)))
 
         self._is_sent, call = False, self._call

@@ -70,6 +70,9 @@ DEFAULT_TIMEOUT_SECONDS = 10.0
 FEED_POLL_SECONDS = 0.1
 # The longest that a replica waits for another region or for a checkpoint.
 SERVER_WAIT_SECONDS = 4
+# How long a follower may take for a read. A proof can need a round trip to another region.
+FOLLOWER_READ_TIMEOUT_SECONDS = 0.25
+FOLLOWER_PROOF_TIMEOUT_SECONDS = 1.0
 # A retired key verifies until the client has the member set that retires it.
 MEMBER_SET_REFRESH_SECONDS = 60
 MEMBER_SET_REFRESH_TIMEOUT_SECONDS = 1
@@ -307,7 +310,8 @@ class Client:
         `source_region` is required if the bank has used the id in several regions.
         """
         read = TransferRead(transfer_id, bank, source_region)
-        call = Call(region, f"/v1/transfers/{transfer_id}", read.build_query())
+        path, query = f"/v1/transfers/{transfer_id}", read.build_query()
+        call = Call(region, path, query, follower_timeout=FOLLOWER_READ_TIMEOUT_SECONDS)
         deadline = time.monotonic() + self._timeout
         transfer = self._read_document(call, Transfer)
         read.check_transfer(transfer, region)
@@ -332,7 +336,13 @@ class Client:
         read = TransferRead(transfer_id, bank, source_region)
         query = read.build_query() | {"checkpoint": checkpoint}
         path = f"/v1/transfers/{transfer_id}/proof"
-        call = Call(region, path, query, wait_seconds=SERVER_WAIT_SECONDS)
+        call = Call(
+            region,
+            path,
+            query,
+            wait_seconds=SERVER_WAIT_SECONDS,
+            follower_timeout=FOLLOWER_PROOF_TIMEOUT_SECONDS,
+        )
         body = self._transport.execute_call(call, self._timeout)
         read.check_proof(_parse_document(body, ProofSummary), checkpoint)
         return body

@@ -39,6 +39,10 @@ pub struct RegionState {
     pub failures: VecDeque<ServiceError>,
     /// Whether the reads of settings and of transfers by id fail.
     pub are_reads_unavailable: bool,
+    /// The replica that got each read of transfers.
+    pub transfer_reads: Vec<u8>,
+    /// The replica whose reads of settings, member sets and transfers by id fail.
+    pub isolated_replica: Option<u8>,
     /// How long each submission takes.
     pub submission_delay: std::time::Duration,
     /// While this is set, its bank's submissions wait.
@@ -68,7 +72,15 @@ impl MemoryBackend {
         self.state.lock().unwrap()
     }
 
+    fn check_isolation(&self) -> Result<(), ServiceError> {
+        match self.lock_state().isolated_replica == Some(self.signer.replica) {
+            true => Err(ServiceError::Unavailable("the replica has no leader".into())),
+            false => Ok(()),
+        }
+    }
+
     fn check_read(&self) -> Result<(), ServiceError> {
+        self.check_isolation()?;
         match self.lock_state().are_reads_unavailable {
             true => Err(ServiceError::Unavailable("the read timed out".into())),
             false => Ok(()),
@@ -370,6 +382,7 @@ impl Backend for MemoryBackend {
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
+        self.lock_state().transfer_reads.push(self.signer.replica);
         self.check_read()?;
         let state = self.lock_state();
         Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
@@ -439,6 +452,7 @@ impl Backend for MemoryBackend {
 
     async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
         self.lock_state().membership_read_count += 1;
+        self.check_isolation()?;
         Ok(self.get_membership())
     }
 
