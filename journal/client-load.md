@@ -16,3 +16,45 @@ Both SDKs sent everything to the leader. 10,000 queries a second need about 3.6 
 
 Account reads, large lookups and resends stay on the leader. So do the polls of the benchmark's finality probe, whose figures would otherwise include a follower's lag.
 The Rust client keeps a slow follower's attempt running beside the ordinary call. The Python SDK is synchronous, and abandons it.
+
+On 3 real replicas, 8 Python threads fetched 600 proofs: 120 from the leader, and 240 from each follower. 600 reads, each straight after its write, all found it.
+
+## Coalescing transfers
+
+A single transfer costs its leader about 130 us, and one of a batch of 100 about 30 us.
+
+| Option | Result |
+|---|---|
+| A timer, or a limit on requests in flight | Not built. Either makes a call wait, for up to a commit |
+| **A group closes once the ready tasks or threads have run** | Chosen. Batches grow with the client's own load. Calls that arrive apart are not merged, so a bank at a low rate gains nothing |
+| In Rust, the first caller sends the batch | Not built. A caller whose future is no longer polled would block the others, so a task sends it |
+| One attempt for the batch, then single requests | Not built. It needs a second copy of the failover rules, and multiplies the requests during an election |
+| **The batch fails over as usual. After a refusal, each call continues alone** | Chosen. One invalid item, or one full outbox, refuses a whole batch. The calls inherit whether it may have taken effect |
+| Shared receipts | Rejected: an outcome's receipt would contain other calls' transfers |
+
+A replica charges a refused batch 21 times its CPU time, so a failed batch suspends coalescing for 1 s.
+
+**A wrong guess: that a small batch is admitted like a single request.** A bank's CPU debt delays its batches and not its single writes, so its own lookups would have
+delayed coalesced transfers. Such a batch now has `Prefer: wait=0`, and gets 429 instead. The test then found that the listener dropped that header.
+Refusing it also while the bank's handler threads are all taken was removed again: by reasoning, that happens at high rates, where coalescing matters most.
+
+What still differs from single requests:
+
+- A replica without a leader answers `outcome_unknown` if any id of the batch may be in its log, and all its calls report that.
+- A dropped Rust call is resent for as long as another call of its batch is.
+- A batch can wait for one of its bank's handler threads, and a replica of 0.3 ignores `Prefer`.
+
+The Python SDK against 3 replicas, with threads that each send one transfer after another. The variants alternated three times. The machine had a load average above 100, so the rates are rough.
+
+| Threads | Transfers per request | The client's CPU us per transfer: off; on | Transfers/s: off; on |
+|---|---|---|---|
+| 1 | 1.0 | 1,248-1,431; 1,237-1,668 | 233-255; 146-320 |
+| 4 | 2.2-2.7 | 1,214-1,294; 756-1,063 | 456-519; 406-698 |
+| 32 | 5.9-9.8 | 1,646-1,896; 667-730 | 345-461; 925-1,028 |
+
+## What is left
+
+- Run `reference-queries.toml`, `old-queries.toml` and `reference.toml` on an idle machine. It is not known whether the first now finishes, or what a drain's followers add to the queries' latency.
+  `old-queries.toml` no longer measures one replica, unless `bench` gets a key for `with_spreading(false)`. In a drain, a follower that is over 100 ms behind returns its reads to the leader.
+- Measure the Rust client's batch sizes on a multi-threaded runtime, the cost of the task for a lone call, and the leader's CPU time with individual receipts. `bench` disables coalescing.
+- The plain single request is unchanged, and was not profiled again.

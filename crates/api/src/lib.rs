@@ -80,6 +80,10 @@ pub const MAX_SINGLE_BODY_BYTES: usize = 16 << 10;
 
 /// The reply header that holds the URL of the region's leader.
 pub const LEADER_HEADER: &str = "zledger-leader";
+/// The request header of RFC 7240.
+pub const PREFER_HEADER: &str = "prefer";
+/// With this value of [`PREFER_HEADER`], a request that its bank's CPU time would delay gets 429.
+pub const NO_WAIT_PREFERENCE: &str = "wait=0";
 
 /// Implements `Display` as the name that a unit variant has in JSON.
 macro_rules! display_as_json_name {

@@ -83,7 +83,8 @@ impl Context {
 
     /// Returns a client, with connections of its own, for `credential` of `cluster.json`.
     pub fn create_client(&self, credential: &str, traffic: Traffic) -> Result<Client> {
-        Ok(Client::new(&self.create_client_config(credential, traffic)?)?)
+        // Only a scenario's `batch_size` decides how many transfers a request has.
+        Ok(Client::new(&self.create_client_config(credential, traffic)?)?.with_coalescing(false))
     }
 
     /// Records `action` in `region` as the operator, and fails unless it takes effect.

@@ -14,12 +14,13 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsConnector;
-use zledger_api::Problem;
+use zledger_api::{Outcome, Problem, Uuid};
 use zledger_config::load_trust_root;
 
 use crate::{
     ClientConfig, Error,
     checkpoint_file::CheckpointFile,
+    coalescing::execute_coalesced_transfer,
     receipts::Verifier,
     region::{ConnectionClass, Region},
     retry::{Call, RetryPolicy},
@@ -33,6 +34,7 @@ pub struct Client {
     state: Arc<LedgerState>,
     policy: RetryPolicy,
     spreads_reads: bool,
+    coalesces_transfers: bool,
 }
 
 /// What the client knows about the ledger.
@@ -85,6 +87,7 @@ impl Client {
                 restarts_timeout: |_| false,
             },
             spreads_reads: true,
+            coalesces_transfers: true,
         })
     }
 
@@ -113,6 +116,12 @@ impl Client {
     /// which is the default, or all of them to the leader. A client without retries never spreads.
     pub fn with_spreading(&self, spreads_reads: bool) -> Self {
         Self { spreads_reads, ..self.clone() }
+    }
+
+    /// Returns a clone whose concurrent calls of [`Self::send_transfer`] share batch requests,
+    /// which is the default, or each send their own. A client without retries never coalesces.
+    pub fn with_coalescing(&self, coalesces_transfers: bool) -> Self {
+        Self { coalesces_transfers, ..self.clone() }
     }
 
     /// Returns a clone that passes the problem of each 429 to `restarts_timeout`. If that returns
@@ -166,6 +175,7 @@ impl Client {
             body: body.into(),
             connection_class: ConnectionClass::Single,
             is_write,
+            waits_when_throttled: true,
         };
         self.execute_call(region, &call).await
     }
@@ -227,6 +237,19 @@ impl Client {
         }
         let region = self.get_region(region)?;
         decode_reply(&call, &execute_spread_read(&call, region, self.policy, hedge_delay).await?)
+    }
+
+    /// Like [`Self::send_call`], for a `call` that sends the transfer `id`.
+    pub(crate) async fn send_coalesced_transfer(
+        &self,
+        region: &str,
+        call: Call,
+        id: Uuid,
+    ) -> Result<Outcome<Uuid>, Error> {
+        if !(self.coalesces_transfers && self.policy.retries_enabled) {
+            return self.send_call(region, call).await;
+        }
+        execute_coalesced_transfer(&call, id, self.get_region(region)?, self.policy).await
     }
 
     fn get_region(&self, name: &str) -> Result<&Arc<Region>, Error> {

@@ -25,7 +25,14 @@ impl Client {
         } else {
             ConnectionClass::Single
         };
-        let call = Call { method: Method::POST, path, body, connection_class, is_write: true };
+        let call = Call {
+            method: Method::POST,
+            path,
+            body,
+            connection_class,
+            is_write: true,
+            waits_when_throttled: true,
+        };
         let report = self.execute_call(region, &call).await?;
         let check = self.check_status_report(region, &report, &call.body).await;
         check.map(|()| report).map_err(create_unverified_write_error)
@@ -60,6 +67,7 @@ impl Client {
             body,
             connection_class: ConnectionClass::Single,
             is_write: false,
+            waits_when_throttled: true,
         };
         self.send_call(region, call).await
     }

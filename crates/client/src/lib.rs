@@ -32,6 +32,7 @@ mod admin;
 mod audit;
 mod checkpoint_file;
 mod client;
+mod coalescing;
 mod config;
 mod connection;
 mod error;

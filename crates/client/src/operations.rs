@@ -118,14 +118,16 @@ impl Client {
     }
 
     /// Sends a transfer. A resend returns its current status with its original position.
+    ///
+    /// Concurrent calls [can share a request](Self::with_coalescing). A dropped call is then still
+    /// resent for as long as another call of that request is.
     pub async fn send_transfer(&self, request: &TransferRequest) -> Result<Outcome<Uuid>, Error> {
         let call = build_json_write("/v1/transfers", request, ConnectionClass::Single);
-        self.send_write(
-            request.debit_account.get_region(),
-            call,
-            (&request.id, Sent::Transfer(request)),
-        )
-        .await
+        let region = request.debit_account.get_region();
+        let outcome = self.send_coalesced_transfer(region, call, request.id).await?;
+        let check =
+            self.check_outcome(region, &outcome, (&request.id, Sent::Transfer(request))).await;
+        check.map(|()| outcome).map_err(create_unverified_write_error)
     }
 
     /// Sends up to 8,192 independent transfers.
@@ -378,7 +380,14 @@ pub(crate) fn build_write(
     body: Bytes,
     connection_class: ConnectionClass,
 ) -> Call {
-    Call { method: Method::POST, path, body, connection_class, is_write: true }
+    Call {
+        method: Method::POST,
+        path,
+        body,
+        connection_class,
+        is_write: true,
+        waits_when_throttled: true,
+    }
 }
 
 pub(crate) fn build_json_write(

@@ -10,6 +10,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     Error,
+    coalescing::Coalescer,
     connection::{Connection, Dialer},
     leader_probe::LeaderProbe,
     spreading::ReadBalancer,
@@ -44,6 +45,7 @@ pub(crate) struct Region {
     leader_index: AtomicUsize,
     pub leader_probe: LeaderProbe,
     pub read_balancer: Mutex<ReadBalancer>,
+    pub coalescer: Mutex<Coalescer>,
     liveness_timeout: Option<Duration>,
     /// Whether batches start on [`ConnectionClass::SlowBatch`].
     is_link_slow: AtomicBool,
@@ -71,6 +73,7 @@ impl Region {
             leader_index,
             leader_probe,
             read_balancer: ReadBalancer::new(urls.len()),
+            coalescer: Mutex::default(),
             liveness_timeout,
             is_link_slow,
         })

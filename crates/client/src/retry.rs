@@ -19,7 +19,7 @@ use tokio::{
     sync::oneshot,
     time::{Instant, sleep_until},
 };
-use zledger_api::{LEADER_HEADER, Problem, ProblemCode};
+use zledger_api::{LEADER_HEADER, NO_WAIT_PREFERENCE, PREFER_HEADER, Problem, ProblemCode};
 
 use crate::{
     Error,
@@ -42,6 +42,8 @@ pub(crate) struct Call {
     pub body: Bytes,
     pub connection_class: ConnectionClass,
     pub is_write: bool,
+    /// If false, the replica refuses the request instead of delaying it, and a 429 is final.
+    pub waits_when_throttled: bool,
 }
 
 /// When a call makes another attempt.
@@ -64,7 +66,14 @@ impl Call {
     /// Builds a `GET` with a small reply.
     pub fn build_read(path: uri::PathAndQuery) -> Self {
         let (body, connection_class) = (Bytes::new(), ConnectionClass::Single);
-        Self { method: Method::GET, path, body, connection_class, is_write: false }
+        Self {
+            method: Method::GET,
+            path,
+            body,
+            connection_class,
+            is_write: false,
+            waits_when_throttled: true,
+        }
     }
 
     /// Makes one attempt on the `Single` connection of `replica`, without a timeout.
@@ -77,7 +86,17 @@ impl Call {
 
     /// Returns the body of the first successful reply.
     pub async fn execute(&self, region: &Region, policy: RetryPolicy) -> Result<Bytes, Error> {
-        let mut progress = Progress::new(self, region, policy);
+        self.resume(region, policy, false).await
+    }
+
+    /// Like [`Self::execute`], after attempts of the same write in another request.
+    pub async fn resume(
+        &self,
+        region: &Region,
+        policy: RetryPolicy,
+        may_have_applied: bool,
+    ) -> Result<Bytes, Error> {
+        let mut progress = Progress { may_have_applied, ..Progress::new(self, region, policy) };
         self.run_attempts(&mut progress).await.ok_or_else(|| progress.into_error())
     }
 
@@ -188,6 +207,11 @@ impl Call {
             let content_type = if is_xml { "application/xml" } else { "application/json" };
             let content_type = header::HeaderValue::from_static(content_type);
             request.headers_mut().insert(header::CONTENT_TYPE, content_type);
+        }
+        if !self.waits_when_throttled {
+            request
+                .headers_mut()
+                .insert(PREFER_HEADER, header::HeaderValue::from_static(NO_WAIT_PREFERENCE));
         }
         (request, receiver)
     }
@@ -445,7 +469,9 @@ impl<'a> Progress<'a> {
                     self.next_attempt_time = now + retry_after;
                     self.start_time = self.next_attempt_time;
                 }
-                if !retries_enabled || self.next_attempt_time >= self.start_time + timeout {
+                if !(retries_enabled && self.call.waits_when_throttled)
+                    || self.next_attempt_time >= self.start_time + timeout
+                {
                     return Err(Error::Refused(problem));
                 }
                 self.states[attempt.index] = ReplicaState::Untried;

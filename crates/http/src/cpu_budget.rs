@@ -2,8 +2,8 @@
 //!
 //! The leader paces new writes. A refused, abandoned or resent request and a lookup never reach
 //! that limit, yet only parsing and looking up their ids tells them from new writes. So their CPU
-//! time is charged afterwards, and delays the bank's next requests. Nothing is refused, so a resend
-//! still gets its outcome. See `journal/bank-limits.md`.
+//! time is charged afterwards, and delays the bank's next requests. Only a request that asks for it is
+//! refused instead, so a resend still gets its outcome. See `journal/bank-limits.md`.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -82,6 +82,11 @@ impl CpuBudgets {
         let thread_count =
             (core_count / CORE_SHARE_DIVISOR).clamp(MIN_THREAD_COUNT, MAX_THREAD_COUNT);
         Self { thread_count, delayed_requests, budgets: Mutex::default() }
+    }
+
+    /// Returns whether a request of `bank` would now wait for its debt.
+    pub fn is_exhausted(&self, bank: BankId) -> bool {
+        self.budgets.lock().get(&bank).is_some_and(|budget| budget.get_start_time().is_some())
     }
 
     /// Waits until `bank`'s debt is within [`BURST`]. Dropping the future leaves the queue.

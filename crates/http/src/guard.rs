@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     body::{Body, HttpBody},
     extract::{MatchedPath, Request, State},
-    http::{header, request::Parts},
+    http::{HeaderMap, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
-use zledger_api::{LEADER_HEADER, ProblemCode};
+use zledger_api::{LEADER_HEADER, NO_WAIT_PREFERENCE, PREFER_HEADER, ProblemCode};
 use zledger_types::{ClientIdentity, Principal};
 
 use crate::{
@@ -121,6 +121,14 @@ async fn admit_request<B: Backend>(
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
+    if let Principal::Bank(bank) = identity.principal
+        && class.takes_list()
+        && prefers_no_wait(&parts.headers)
+        && service.cpu_budgets.is_exhausted(bank)
+    {
+        let detail = "the bank's CPU time would delay this request, which has Prefer: wait=0";
+        return Err(Error::new(ProblemCode::Overloaded, detail));
+    }
     let target_bytes = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
     let share = get_share(Some(&check));
     let mut permit = None;
@@ -140,6 +148,10 @@ async fn admit_request<B: Backend>(
     };
     let body = read_body(body, check_length).await?;
     Ok(Admission { check, rule, share, permit, body })
+}
+
+pub(crate) fn prefers_no_wait(headers: &HeaderMap) -> bool {
+    headers.get(PREFER_HEADER).is_some_and(|value| value == NO_WAIT_PREFERENCE)
 }
 
 fn describe_full_share() -> Error {

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
-use axum::http::{HeaderMap, HeaderValue, Request, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, header};
 use futures_util::{TryFutureExt, future::OptionFuture};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::{
@@ -18,8 +18,10 @@ use tokio::{
     task::JoinSet,
     time::sleep,
 };
+use zledger_api::{NO_WAIT_PREFERENCE, PREFER_HEADER};
 use zledger_types::{ClientIdentity, Genesis};
 
+use crate::guard::prefers_no_wait;
 use crate::{
     Backend,
     admission::Share,
@@ -195,13 +197,17 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
-/// Copies the target, and drops all headers but `Expect`, the only one that a route uses. Both can
-/// retain a whole read buffer, and one byte of HPACK can stand for a header.
+/// Copies the target, and drops all headers but `Expect` and `Prefer: wait=0`, the only ones in use.
+/// Both can retain a whole read buffer, and one byte of HPACK can stand for a header.
 fn detach_from_read_buffer<Body>(request: &mut Request<Body>) {
     let expectation = request.headers().contains_key(header::EXPECT);
     let expectation =
         expectation.then_some((header::EXPECT, HeaderValue::from_static("100-continue")));
-    *request.headers_mut() = HeaderMap::from_iter(expectation);
+    let preference = prefers_no_wait(request.headers()).then_some((
+        HeaderName::from_static(PREFER_HEADER),
+        HeaderValue::from_static(NO_WAIT_PREFERENCE),
+    ));
+    *request.headers_mut() = HeaderMap::from_iter(expectation.into_iter().chain(preference));
     if let Some(Ok(target)) = request.uri().path_and_query().map(|it| it.as_str().parse()) {
         *request.uri_mut() = target;
     }

@@ -1,5 +1,6 @@
 //! Tests of the server and the client together, over TLS, against an in-memory backend.
 
+mod coalescing;
 mod documents;
 mod isolation;
 mod limits;

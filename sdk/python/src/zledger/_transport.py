@@ -50,6 +50,10 @@ class Call:
     is_write: bool = False
     wait_seconds: float = 0
     """How long the server may deliberately wait before it replies."""
+    waits_when_throttled: bool = True
+    """If false, the replica refuses the request instead of delaying it, and a 429 is final."""
+    may_have_applied: bool = False
+    """Whether an earlier request with the same write may have taken effect."""
     follower_timeout: float | None = None
     """If set, a follower may get this read first, for these seconds beyond the latency."""
 
@@ -88,7 +92,7 @@ class _Attempts:
         self._start_time = self._attempt_time = time.monotonic()
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
         self._is_sent = False
-        self._may_have_applied = False
+        self._may_have_applied = call.may_have_applied
         self._failure_count = 0
         self._refusal_seconds: float | None = None
         self._timed_out_indexes: set[int] = set()
@@ -179,7 +183,7 @@ class _Attempts:
         if problem.code in NO_EFFECT_CODES:
             self._refusal_seconds = time.monotonic() - self._attempt_time
             return self._record_failure(index, str(problem), may_have_applied=False)
-        if problem.status == HTTPStatus.TOO_MANY_REQUESTS:
+        if problem.status == HTTPStatus.TOO_MANY_REQUESTS and self._call.waits_when_throttled:
             seconds = int(retry_after) if retry_after.isdecimal() else DEFAULT_RETRY_AFTER_SECONDS
             delay = seconds * random.uniform(1, 1.25)
             if delay < self._get_remaining_seconds():
@@ -245,13 +249,16 @@ class _Attempts:
             timeouts.update(dict.fromkeys(("pool", "connect", "write", "read"), max(seconds, 1e-3)))
 
         self._is_sent, call = False, self._call
+        headers = {} if call.body is None else {"content-type": call.content_type}
+        if not call.waits_when_throttled:
+            headers["prefer"] = "wait=0"
         start_step()
         with self._http.stream(
             "GET" if call.body is None else "POST",
             url + call.path,
             params={name: value for name, value in call.query.items() if value is not None},
             content=call.body,
-            headers={} if call.body is None else {"content-type": call.content_type},
+            headers=headers,
             extensions={"timeout": timeouts, "trace": start_step},
         ) as response:
             chunks = []

@@ -14,6 +14,8 @@ from uuid import UUID
 from pydantic import ValidationError
 
 from ._checkpoint_file import CheckpointFile
+from ._coalescing import Coalescer
+from ._process_local import ProcessLocal
 from ._replies import (
     AccountRead,
     ProofSummary,
@@ -106,7 +108,8 @@ class Client:
             config.get_state_directory(), self._trust_root.ledger_id, config.get_credential_name()
         )
         self._next_refresh_times: dict[str, float] = {}
-        self._transport = Transport(config)
+        self._transport = transport = Transport(config)
+        self._coalescer = ProcessLocal(lambda: Coalescer(transport.execute_call))
 
     def __enter__(self) -> Self:
         """Return the client."""
@@ -132,8 +135,17 @@ class Client:
         return max(self._initial_min_checkpoint, self._checkpoint_file.read_number())
 
     def send_transfer(self, request: TransferRequest) -> Outcome:
-        """Send a transfer. A resend returns its current status with its original position."""
-        return self._send_request(request.debit_account, "/v1/transfers", "transfer", request)
+        """Send a transfer. A resend returns its current status with its original position.
+
+        Calls that threads make at the same time can share a request.
+        """
+        body, fields = _encode_request(request)
+        call = Call(get_region(request.debit_account), "/v1/transfers", body=body, is_write=True)
+        deadline = time.monotonic() + self._timeout
+        reply = self._coalescer.get_value().execute_transfer(call, str(fields["id"]), self._timeout)
+        return self._accept_outcome(
+            reply, call.region, deadline, ("transfer", fields["id"], fields)
+        )
 
     def send_transfers(self, requests: Sequence[TransferRequest]) -> list[Outcome | FailedItem]:
         """Send up to 8,192 independent transfers from one region, and return a result for each."""
@@ -515,10 +527,21 @@ class Client:
     ) -> Outcome:
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
+        return self._accept_outcome(body, call.region, deadline, (operation, reply_id, fields))
+
+    def _accept_outcome(
+        self,
+        body: bytes,
+        region: str,
+        deadline: float,
+        expected: tuple[str, object, Mapping[str, object]],
+    ) -> Outcome:
+        """Verify and keep a reply. `expected` has the operation, the reply's id and the fields."""
+        operation, reply_id, fields = expected
         with _report_unknown_outcome():
             outcome = _parse_document(body, Outcome)
             check_field("id", outcome.id, reply_id)
-            events = self._verify_receipts([outcome.receipt], call.region, deadline)
+            events = self._verify_receipts([outcome.receipt], region, deadline)
             events.check_result(outcome, operation, fields)
             self._keep_reply(body)
         return outcome
