@@ -59,7 +59,8 @@ async fn followers_get_frequent_reads_and_no_writes_and_their_faults_fail_no_rea
 
     let _pause = cluster.pause_replica("sg", 1);
     cluster.kill_replica("sg", 2);
-    assert_eq!(read_concurrently(&cluster, &client, id).await, [READ_COUNT, 0, 0]);
+    // The losing attempt of an earlier hedged read can still arrive.
+    read_until(&cluster, &client, id, |counts| counts == [READ_COUNT, 0, 0]).await;
     send_transfer(&client).await;
     assert_eq!(cluster.lock_state("sg").submissions, [0, 0]);
 }

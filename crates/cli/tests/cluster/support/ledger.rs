@@ -77,6 +77,8 @@ impl Ledger {
                 ..config
             })
             .unwrap()
+            // Which calls share a request depends on timing, and a test must know what it sends.
+            .with_coalescing(false)
         };
         Self {
             clients: file
