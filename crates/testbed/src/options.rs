@@ -47,6 +47,8 @@ pub struct ClusterOptions {
     pub state_root_interval: Option<u64>,
     /// The replicas' [`min_available_bytes`](zledger_config::ServerConfig::min_available_bytes).
     pub min_available_bytes: Option<u64>,
+    /// The replicas' [`scrub_bytes_per_second`](zledger_config::ServerConfig::scrub_bytes_per_second).
+    pub scrub_bytes_per_second: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -72,6 +74,7 @@ impl ClusterOptions {
             snapshot_interval: None,
             state_root_interval: None,
             min_available_bytes: None,
+            scrub_bytes_per_second: None,
         }
     }
 }

@@ -64,7 +64,7 @@ impl ConfigWriter<'_> {
             snapshot_interval: options.snapshot_interval,
             state_root_interval: options.state_root_interval,
             min_available_bytes: options.min_available_bytes,
-            scrub_bytes_per_second: None,
+            scrub_bytes_per_second: options.scrub_bytes_per_second,
             archive: None,
             background_bytes_per_second: None,
             index_cache_bytes: None,

@@ -164,9 +164,12 @@ fn table_of_versions_lists_every_tag() {
 
 async fn check_set(name: &str) {
     let mut files = Vec::new();
-    let cluster =
-        start_set(name, |root| files = REGIONS.map(|region| open_files(root, region)).into());
-    let cluster = cluster.await;
+    let cluster = start_set_with_options(name, |options| {
+        files = REGIONS.map(|region| open_files(&options.directory, region)).into();
+        // At the default rate, a pass takes 60 s of the 90 s that a wait may take.
+        options.scrub_bytes_per_second = Some(8 << 20);
+    })
+    .await;
     verify_saved_documents(&cluster).await;
     replies::compare_replies(&cluster).await;
     assert_balances(&cluster, [(8_800, 900), (100, 0), (150, 50)]).await;
