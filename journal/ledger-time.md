@@ -203,6 +203,17 @@ clocks agree, the wall clock of a voter without a reference was an upper bound o
 no reference until the clocks agree, so a clock 20 h ahead made deadlines wait for good. That bound is needed only while fewer than a majority have a reference,
 since a majority includes a machine that was not paused. With that condition, 160 of 160 runs passed. Why the voter had no reference was not traced.
 
+## Holds that did not expire
+
+In seed 14006930, an isolated region's clocks stepped back by 15 hours. Its last block was then past a hold's deadline, and its clocks were
+not. The region cannot tell which is right, so the hold rightly waited, but the simulator compared deadlines with the last block alone. It now
+uses the leader's lower bound if that is over 1 s behind the block, for each hold by itself.
+
+A script for that rule found a fault of the product. A hold whose deadline was before both times did not expire either, if it shared a command with an
+undecidable one. And the gateway proposed nothing more from the open channel batch while any of its holds was outstanding. The leader now splits such
+a command, and the gateway tracks each proposed hold. It still reads no further batch while 4,096 wait. Giving the gateway the lower bound instead was
+not built, because a step between the proposal and its block would still have needed the split.
+
 ## The decision table after a reboot of a whole region
 
 The downtime is then unknown. The leader compares the clocks with the newest `region-time` of a majority and

@@ -5,7 +5,7 @@
 //! old one.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap};
 use std::io;
 
 use zledger_types::encoding::Format;
@@ -32,8 +32,9 @@ pub(crate) struct Expirer {
     next_index: u64,
     /// The earliest deadline and the index of each channel batch that was read and still has one.
     deadlines: BinaryHeap<Reverse<(u64, u64)>>,
-    /// The last sequence number and the size of each command that may not be applied yet.
-    proposed: VecDeque<(u64, usize)>,
+    /// The sequence numbers of the proposed holds that have not ended. One whose deadline is
+    /// undecidable stays here until the clocks have passed it, while later ones expire.
+    proposed: BTreeSet<u64>,
     next_step_ms: u64,
 }
 
@@ -57,15 +58,12 @@ impl Expirer {
             return Ok(());
         }
         self.next_step_ms = now.monotonic_ms() + STEP_INTERVAL_MS;
-        self.proposed.retain(|&(sequence, _)| view.can_cancel(sequence));
-        let is_proposed =
-            |hold: &NumberedHold| self.proposed.iter().any(|proposal| proposal.0 == hold.sequence);
-        if !view.overdue_holds.iter().any(is_proposed) {
-            self.propose(view.overdue_holds.clone(), outputs);
-        }
+        self.proposed.retain(|&sequence| view.can_cancel(sequence));
+        let new_holds =
+            view.overdue_holds.iter().filter(|it| !self.proposed.contains(&it.sequence));
+        self.propose(new_holds.cloned().collect(), outputs);
         for _ in 0..MAX_CHANNEL_BATCHES_PER_STEP {
-            let proposed_count: usize = self.proposed.iter().map(|proposal| proposal.1).sum();
-            let has_room = proposed_count < MAX_PROPOSED_HOLDS;
+            let has_room = self.proposed.len() < MAX_PROPOSED_HOLDS;
             let Some(index) = has_room.then(|| self.select_channel_batch(view)).flatten() else {
                 break;
             };
@@ -132,8 +130,8 @@ impl Expirer {
     }
 
     fn propose(&mut self, holds: Vec<NumberedHold>, outputs: &mut Outputs) {
-        if let Some(last) = holds.last() {
-            self.proposed.push_back((last.sequence, holds.len()));
+        if !holds.is_empty() {
+            self.proposed.extend(holds.iter().map(|hold| hold.sequence));
             outputs.push(GatewayOutput::Propose(Command::ExpireHolds(holds)));
         }
     }

@@ -91,7 +91,19 @@ impl World {
             && self.list_replicas(to).any(|it| self.is_true_on(&[it], has_undecidable_deadline))
     }
 
-    fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {
+    /// Returns the time before which `region` must treat a deadline as expired. That is its ledger
+    /// time, unless stepped clocks give its leader a lower bound that contradicts it.
+    pub fn get_expiry_time_ms(&self, region: RegionId) -> u64 {
+        let ledger_ms = self.checker.get_ledger_time_ms(region);
+        let leader = self.find_leader(region).filter(|_| self.has_stepped_clocks());
+        let clock = leader.map(|status| status.clock);
+        let earliest_ms = clock.map(|it| it.bounds.map_or(it.unix_ms, |bounds| bounds.earliest_ms));
+        earliest_ms
+            .filter(|&it| it > 0 && it + (MAX_LEAD_MS as u64) < ledger_ms)
+            .unwrap_or(ledger_ms)
+    }
+
+    pub fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {
         tracing::info!(%address, offset_ms, "setting a clock");
         let previous_ms = std::mem::replace(&mut self.machines[address].clock_offset_ms, offset_ms);
         self.clocks.past_offsets.push((address, previous_ms, self.now_us));

@@ -144,7 +144,10 @@ impl World {
                 |from, to| world.has_path(from, to) && !world.is_waiting_for_time(from, to);
             world.checker.count_open_holds(is_due) == 0
         })?;
-        self.wait_until("every unsent hold expires", |world| !world.checker.has_overdue_hold())?;
+        self.wait_until("every unsent hold expires", |world| {
+            let mut regions = world.genesis.region_ids();
+            !regions.any(|it| world.checker.has_overdue_hold(it, world.get_expiry_time_ms(it)))
+        })?;
         let regions = self.list_connected_regions();
         let members: Vec<_> =
             addresses.iter().copied().filter(|address| regions.contains(&address.region)).collect();

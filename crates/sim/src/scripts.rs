@@ -2,6 +2,7 @@
 
 mod creation_time;
 mod deferred_sync;
+mod expiry;
 mod initial_recovery;
 mod key_directory;
 mod partial_activation;

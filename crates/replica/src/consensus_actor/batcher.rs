@@ -246,10 +246,14 @@ impl Batcher {
         let mut deliveries = self.deliveries.take(usize::MAX);
         deliveries.append(&mut self.deferred_deliveries);
         self.deferred_sources.clear();
-        for delivery in deliveries {
-            if !delivery.has_deadline_in(&time.undecidable_deadlines_ms) {
+        let range_ms = &time.undecidable_deadlines_ms;
+        for mut delivery in deliveries {
+            if !delivery.has_deadline_in(range_ms) {
                 self.push_delivery(delivery);
                 continue;
+            }
+            if let Some(expiry) = delivery.split_off_decidable_expiry(range_ms) {
+                self.push_delivery(expiry);
             }
             if let DeliveryKind::Holds(source) = delivery.kind {
                 self.deferred_sources.insert(source);

@@ -82,7 +82,21 @@ impl Delivery {
         self.deadlines_ms.iter().any(|deadline_ms| range_ms.contains(deadline_ms))
     }
 
-    /// Returns the command, for a driver that inspects or alters inputs.
+    /// Removes the holds with a deadline outside of `range_ms` from an expiry, and returns their
+    /// expiry, if there are any. Unlike a channel's holds, they do not depend on each other.
+    pub(super) fn split_off_decidable_expiry(&mut self, range_ms: &Range<u64>) -> Option<Self> {
+        let is_decidable = |deadline_ms: &u64| !range_ms.contains(deadline_ms);
+        (self.kind == DeliveryKind::Expiry && self.deadlines_ms.iter().any(is_decidable))
+            .then_some(())?;
+        let Command::ExpireHolds(holds) = self.decode_command() else { return None };
+        let (decidable, undecidable) = (holds.into_iter())
+            .partition(|hold| hold.transfer.deadline_ms.as_ref().is_none_or(is_decidable));
+        let create_expiry = |holds| Self::new(&Command::ExpireHolds(holds), usize::MAX);
+        *self = create_expiry(undecidable);
+        Some(create_expiry(decidable))
+    }
+
+    /// Returns the command that it encodes.
     pub fn decode_command(&self) -> Command {
         let payload = encode_block(&Block::default(), std::slice::from_ref(self));
         Block::decode(&payload).expect("the delivery was encoded here").commands.remove(0)

@@ -96,22 +96,20 @@ impl Checker {
         sequences.map(|sequence| &channel.holds[sequence as usize].transfer).collect()
     }
 
-    /// Returns whether a link that does not send has a hold that could have expired.
-    pub fn has_overdue_hold(&self) -> bool {
-        self.genesis.region_ids().any(|region| {
-            let header = self.chains[region.index()].headers.last();
-            let unix_ms = header.map_or(0, |header| get_unix_ms(header.time_ms));
-            let mut channels = self.channels[region.index()].iter();
-            self.get_version(region) >= ProtocolVersion::V4
-                && channels.any(|channel| {
-                    let get_deadline =
-                        |sequence: u64| channel.holds[sequence as usize].transfer.deadline_ms;
-                    channel
-                        .list_cancellable()
-                        .filter_map(get_deadline)
-                        .any(|deadline_ms| deadline_ms < unix_ms)
-                })
-        })
+    /// Returns the Unix time of the last block of `region`.
+    pub fn get_ledger_time_ms(&self, region: RegionId) -> u64 {
+        self.chains[region.index()].headers.last().map_or(0, |header| get_unix_ms(header.time_ms))
+    }
+
+    /// Returns whether `region` has an unsent hold that can expire, with a deadline before `unix_ms`.
+    pub fn has_overdue_hold(&self, region: RegionId, unix_ms: u64) -> bool {
+        self.get_version(region) >= ProtocolVersion::V4
+            && self.channels[region.index()].iter().any(|channel| {
+                let get_deadline =
+                    |sequence: u64| channel.holds[sequence as usize].transfer.deadline_ms;
+                let mut deadlines_ms = channel.list_cancellable().filter_map(get_deadline);
+                deadlines_ms.any(|deadline_ms| deadline_ms < unix_ms)
+            })
     }
 
     pub(super) fn apply_activation(&mut self, region: RegionId, version: ProtocolVersion) {

@@ -1,0 +1,65 @@
+//! The expiry of unsent holds in an isolated region whose clocks have stepped back.
+
+use zledger_types::service::ReceiptMode;
+use zledger_types::{Amount, RegionId, Request, Transfer};
+
+use super::run_script;
+use crate::Options;
+use crate::check::Verdict;
+use crate::client::Operation;
+use crate::scenario::SECOND_US;
+use crate::world::World;
+
+const SOURCE: RegionId = RegionId(0);
+const DESTINATION: RegionId = RegionId(1);
+const HOUR_MS: u64 = 3_600_000;
+
+/// Submits one batch with a hold for each of `deadlines_ms`, and runs for 5 s.
+fn submit_holds(world: &mut World, deadlines_ms: &[u64]) -> Verdict {
+    let create_request = |&deadline_ms| {
+        Request::Transfer(Transfer {
+            credit_account: world.draw_account(DESTINATION),
+            amount: Amount::new(1).expect("1 is positive"),
+            deadline_ms: Some(deadline_ms),
+            ..world.draw_transfer(SOURCE)
+        })
+    };
+    let requests = deadlines_ms.iter().map(create_request).collect();
+    world.require_operation(SOURCE, None, Operation::Submit(requests, ReceiptMode::Shared));
+    world.wait_for_replies("the holds are recorded")?;
+    world.run_until(world.now_us + 5 * SECOND_US)
+}
+
+fn list_unsent_deadlines_ms(world: &World) -> Vec<u64> {
+    let holds = world.checker.list_cancellable(SOURCE, DESTINATION);
+    holds.into_iter().filter_map(|hold| hold.deadline_ms).collect()
+}
+
+/// The region cannot tell whether its clocks or its last block have the true time.
+#[test]
+fn only_holds_with_an_undecidable_deadline_wait_for_the_clocks() {
+    let options = Options { size: Some((2, 3)), outage_hours: Some(0), ..Options::default() };
+    run_script(0, options, |world| {
+        world.run_until(world.scenario.safety_end_us)?;
+        world.run_recovery()?;
+        world.isolate_region(SOURCE, u64::MAX);
+        world.run_until(world.now_us + 10 * SECOND_US)?;
+        for address in world.list_voters(SOURCE) {
+            world.set_clock_offset(address, -(HOUR_MS as i64));
+        }
+        world.run_until(world.now_us + 5 * SECOND_US)?;
+
+        let ledger_ms = world.checker.get_ledger_time_ms(SOURCE);
+        let (expired_ms, undecidable_ms) = (ledger_ms - 2 * HOUR_MS, ledger_ms - 1000);
+        submit_holds(world, &[expired_ms, undecidable_ms])?;
+        assert_eq!(list_unsent_deadlines_ms(world), [undecidable_ms]);
+        submit_holds(world, &[expired_ms])?;
+        assert_eq!(list_unsent_deadlines_ms(world), [undecidable_ms]);
+        world.run_recovery()?;
+
+        world.correct_clocks();
+        world.wait_until("the hold expires", |world| {
+            !list_unsent_deadlines_ms(world).contains(&undecidable_ms)
+        })
+    });
+}
