@@ -62,6 +62,30 @@ The cost: with the restored region and only one other, checkpoints wait. Transfe
 The simulator's planted bug, which hides the restore, gave two values for one checkpoint in 11 of 60 seeds
 of 3 x 7 that plan a restore. Without the bug, 301 seeds of all sizes passed.
 
+### A stopped region with the only copy
+
+Seed 13200123 with `--size 3x1 --outage-hours 0` gave checkpoint 4 two values at 88be06d1. Regions 0 and 2 committed it without region 1.
+Region 0 was readmitted without it. Before it had caught up, an alarm stopped region 2. Region 0 then ended its abstention, by the rule
+that the regions that are not stopped remember its votes, and the unanimous quorum omitted region 2 as well. Both rules guessed. With four or five regions,
+two restored ones and a stopped one did the same.
+
+| Option | Verdict |
+|---|---|
+| Copy the peers' global logs at a readmission | Not built. It narrows the window, and does nothing for a restore or a reboot |
+| Compare with `checkpoints.size` in the stopped region's heads | Not built. A head does not show an entry that the region has only stored, and that a lost leader has published |
+| Let the stopped region supply its entries | Not built. It would have to lead, and it may be dead or faulty |
+| Always wait for the stopped region | Any later power cut would stop the checkpoints of a ledger that has an alarm |
+| **Omit a stopped region only where that loses nothing, or after `declare-loss`** | Chosen |
+
+The exception in `must_abstain` is deleted. The unanimous quorum omits a stopped region if stopped and abstaining regions together are no majority,
+or if the latest checkpoint has the alarm in every other region's head. An uncommitted entry with those heads is not enough, because a deposed
+leader can append one. Otherwise the candidate logs the cause and waits. A declaration about a region that already had an alarm used to change
+nothing, so the state now records it, by epoch. A later readmission compares the backup's last checkpoint with the other regions', once they have its number.
+
+The seed now waits from 23 s, and keeps checkpoint 4 after region 2's readmission. The cost is that checkpoints, and the ending of the stopped region's holds,
+need an operator if a restore or reboot and an alarm fall between the same two checkpoints. If the second backup lacks the entry too, it is lost, as for two regions
+that are lost together. The simulator injects no such second loss, and declares no loss of a checkpoint's only holder.
+
 ## What else a restore forgets
 
 | Lost | Handling |

@@ -169,21 +169,11 @@ The replica had restarted 34 ms before the rollback. The writer's first poll cam
 nothing, while the same step stored 28 in the data directory. Its next poll was due 17 ms after the rollback. A fixed margin of time was not tried,
 because a pause or a stall can outlast any margin. The fixed seeds and seeds 13202000..13202300 pass; 17 of the latter roll a region back.
 
-## Open: a checkpoint with two values after two successive losses
-
-Seed 13200123 with `--size 3x1 --outage-hours 0` fails at 88be06d1. Regions 0 and 2 commit checkpoints 4 to 6 without region 1. Region 0 loses its disk at 5 s,
-is readmitted without them, and abstains. Before it has caught up, region 2 is restored with a rollback at 15 s, and an alarm stops it at 19 s.
-`must_abstain` then lets region 0 vote, because it assumes that the regions that are not stopped remember its votes. Region 1 never had those entries, so the two commit
-another checkpoint 4. Region 2's backup, of height 94, probably has the first one, which was not checked. If so, the exception for two regions that are lost together does not cover it.
-Either region 0 must keep abstaining until it has the stopped region's checkpoints, or the guarantees and the checker need the exception. It has no row among the known issues and no test yet.
-
 ## Seeds 14000000..14007500
 
 On 4ab00ff6, 19 of these 7,500 seeds failed, all in liveness checks. Eighteen involved [recoveries](epochs.md), and pass now. The range was not repeated after those fixes.
 
-Seed 14006930 is open: "every unsent hold expires" times out. Its two regions are cut apart after steps of a majority's clocks, and neither has a time source.
-An undecidable deadline may hold its channel, and that wait lacks the exemption of the one before it. But it compares deadlines with the last block's time,
-so the product may be at fault. It needs a diagnosis, and then a fix or a row among the known issues with a test.
+The other, seed 14006930, required the [expiry of a hold with an undecidable deadline](ledger-time.md#holds-that-did-not-expire).
 
 ## The phases after the liveness phase
 

@@ -331,7 +331,7 @@ fn ignore_error(result: io::Result<()>, kind: io::ErrorKind) -> io::Result<()> {
 }
 
 /// A head is final only until the next readmission of this region or of `peer`.
-fn has_current_epochs(view: &RegionView, head: &Head, peer: RegionId) -> bool {
+pub(crate) fn has_current_epochs(view: &RegionView, head: &Head, peer: RegionId) -> bool {
     [view.membership.region, peer].into_iter().all(|region| {
         let epoch = head.find_epoch_start(region).map_or(0, |start| start.epoch);
         epoch >= view.administration.readmissions.get_epoch(region)

@@ -193,7 +193,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         router: &Router,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let must_abstain = self.must_abstain(heads);
+        let must_abstain = self.must_abstain();
         if std::mem::replace(&mut self.is_abstaining, must_abstain) != must_abstain {
             tracing::info!(must_abstain, "the restored region's part in the global vote changed");
         }
@@ -222,23 +222,9 @@ impl<S: GatewayStore> GlobalMember<S> {
     /// That lasts from a restore until a checkpoint has a head from after it. A majority of the
     /// others stored that entry, later than all that this region forgot. So its log again has every
     /// entry that it acknowledged, and a candidate with a forgotten vote can no longer win.
-    ///
-    /// If the other regions that are not stopped are no majority, every majority includes all of
-    /// them. They remember, so this region may vote.
-    fn must_abstain(&self, heads: &HeadReceiver) -> bool {
+    fn must_abstain(&self) -> bool {
         let view = self.log.get_view();
-        let checkpoint = view.global.latest_checkpoint.as_ref();
-        checkpoint.map_or(0, |checkpoint| checkpoint.cut.get_height(self.region))
-            < self.restore_height
-            && 2 * self.list_other_regions(heads).len() > view.peers.len()
-    }
-
-    /// Omits the stopped regions.
-    fn list_other_regions(&self, heads: &HeadReceiver) -> Vec<RegionId> {
-        let regions = (0..self.reachability.len() as u8).map(RegionId);
-        regions
-            .filter(|&region| region != self.region && !heads.alarms.is_stopped(region))
-            .collect()
+        view.get_checkpointed_head().map_or(0, |head| head.height()) < self.restore_height
     }
 
     /// An abstaining region withholds every promise, because consensus would add its own to it.
@@ -250,15 +236,17 @@ impl<S: GatewayStore> GlobalMember<S> {
         heads: &HeadReceiver,
     ) {
         let is_withheld = is_provisional || self.is_abstaining;
-        self.unanimity.record_message(from, &message, is_withheld);
+        self.unanimity.record_message(from, &message, is_provisional, is_withheld);
         let (has_promise, commit_index) =
             (message.get_promise().is_some(), self.consensus.get_status().commit_index);
         let message =
             if is_withheld { message.remove_promise(commit_index) } else { Some(message) };
         message.into_iter().for_each(|message| self.consensus.handle_message(from.0, message));
         if has_promise {
+            let is_stopped = |region| heads.alarms.is_stopped(region);
+            let view = self.log.get_view();
             for (region, message) in
-                self.unanimity.release_messages(&self.list_other_regions(heads))
+                self.unanimity.release_messages(&view, self.is_abstaining, is_stopped)
             {
                 self.consensus.handle_message(region.0, message);
             }

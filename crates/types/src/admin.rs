@@ -117,6 +117,7 @@ pub enum AdminAction {
     SetRecoveryQuorum(Option<u8>),
     /// Records an [`AlarmKind::Lost`](crate::AlarmKind::Lost) about another region, unless it has
     /// an alarm. That retires its epoch, started or only approved, until a later approval.
+    /// In either case, a global quorum no longer waits for the checkpoints that only it may have.
     DeclareLoss {
         /// The lost region.
         region: RegionId,

@@ -193,6 +193,8 @@ pub struct Readmissions {
     pub verdicts: Vec<VerdictRecord>,
     /// By destination, in increasing order of sequence numbers.
     pub late_endings: BTreeMap<RegionId, Arc<Vec<LateEnding>>>,
+    /// By region: its epoch at the last [`DeclareLoss`](crate::AdminAction::DeclareLoss) about it.
+    pub declared_epochs: BTreeMap<RegionId, u32>,
 }
 
 impl Readmissions {
@@ -204,6 +206,12 @@ impl Readmissions {
     /// Returns the only epoch of `region` whose heads can become recorded heads.
     pub fn get_epoch(&self, region: RegionId) -> u32 {
         self.find_latest(region).map_or(0, |record| record.request.epoch)
+    }
+
+    /// Returns whether an operator has declared the current epoch of `region` lost, which can also
+    /// follow another alarm about it.
+    pub fn is_declared_lost(&self, region: RegionId) -> bool {
+        self.declared_epochs.get(&region) == Some(&self.get_epoch(region))
     }
 
     /// Returns the last epoch of `region` whose approval resolved an alarm, or 0.

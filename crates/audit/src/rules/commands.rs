@@ -135,6 +135,8 @@ impl BlockRules<'_> {
             }
             AdminAction::DeclareLoss { region, ref justification } => {
                 require_valid(self.is_peer(region) && readmissions::is_text_valid(justification))?;
+                let epoch = readmissions::find_epoch(&settings.readmissions, region);
+                settings.readmissions.declared_epochs.insert(region, epoch);
             }
             AdminAction::ClearShortfalls { ref transfers, ref justification } => {
                 readmissions::remove_shortfalls(

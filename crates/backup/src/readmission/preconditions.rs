@@ -38,6 +38,15 @@ pub(super) async fn check_preconditions(peers: &Peers<'_>, backup: &ExecutedBack
         backup,
         try_join_all(peers.list_names().map(check_peer)).await?.iter().flatten(),
     )?;
+    // A declared loss lets the others commit new checkpoints in place of those that only it had.
+    for name in peers.list_names() {
+        let status = client.get_status(name).await?;
+        let is_stopped =
+            status.alarms.iter().any(|alarm| alarm.region == archive.manifest.region.as_str());
+        if is_stopped && status.checkpoint >= view.global.get_checkpoint_number() {
+            require_common_checkpoints(client, &backup.ledger, name).await?;
+        }
+    }
     for missed in peers.list_missed_requests(&backup.ledger).await? {
         if peers.regions.contains(&missed.region) {
             require_common_checkpoints(

@@ -60,7 +60,7 @@ fn record_verdict(
     submit_action(cluster, source, AdminAction::DecideHolds(verdict));
 }
 
-fn submit_action(cluster: &mut Cluster, region: usize, action: AdminAction) {
+pub fn submit_action(cluster: &mut Cluster, region: usize, action: AdminAction) {
     let request =
         AdminRequest { id: TransferId([0xff; 16]), operator: CredentialId([0; 32]), action };
     cluster.regions[region].pending.requests.push(Request::Administer(request.into()));

@@ -1,8 +1,12 @@
 //! A region that is restored to the highest head that its peers know. That raises no alarm, and yet
 //! it has forgotten the global votes and entries in its later blocks.
 
-use zledger_types::{Amount, Checkpoint, Command, Control, LinkMode, RegionId, Request};
+use zledger_types::{
+    AdminAction, Alarm, AlarmKind, Amount, Checkpoint, Command, Control, LinkMode, RegionId,
+    Request,
+};
 
+use crate::closure::submit_action;
 use crate::harness::{Cluster, Region};
 
 const RESTORED: usize = 0;
@@ -108,12 +112,7 @@ fn checkpoints_resume_only_with_all_regions_after_several_restores() {
         cluster.run_for(8000);
         cluster.network.cut_links(|_, _| true);
         cluster.run_for(4000);
-        let now = cluster.get_now();
-        for (index, region) in cluster.regions.iter_mut().enumerate().take(restored_count) {
-            region.config.restore_height = region.view.height + 1;
-            region.restore_backup(region.view.height, now);
-            cluster.network.close_sessions(index, now.monotonic_ms());
-        }
+        mark_as_restored(&mut cluster, restored_count);
         let list_numbers =
             |cluster: &Cluster| [0, 1, 2].map(|region| cluster.get_checkpoint_number(region));
         let numbers = list_numbers(&cluster);
@@ -129,6 +128,79 @@ fn checkpoints_resume_only_with_all_regions_after_several_restores() {
         cluster.network.isolate_region(2);
         let number = cluster.get_checkpoint_number(0);
         cluster.run_until(20_000, |cluster| cluster.get_checkpoint_number(0) > number + 3);
+    }
+}
+
+/// Isolates `stopped`, and records an alarm about it in every other region.
+fn stop_region(cluster: &mut Cluster, stopped: usize) {
+    cluster.network.isolate_region(stopped);
+    let alarm = Alarm::create_unproven(RegionId(stopped as u8), AlarmKind::Rollback);
+    for (_, region) in cluster.regions.iter_mut().enumerate().filter(|it| it.0 != stopped) {
+        region.pending.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone().into())));
+    }
+}
+
+fn declare_loss(cluster: &mut Cluster, lost: usize) {
+    for region in (0..cluster.regions.len()).filter(|&region| region != lost) {
+        let justification = "case 7".into();
+        let action = AdminAction::DeclareLoss { region: RegionId(lost as u8), justification };
+        submit_action(cluster, region, action);
+    }
+}
+
+/// Restarts the first `count` regions as restored ones, without a loss of blocks.
+fn mark_as_restored(cluster: &mut Cluster, count: usize) {
+    let now = cluster.get_now();
+    for (index, region) in cluster.regions.iter_mut().enumerate().take(count) {
+        region.config.restore_height = region.view.height + 1;
+        region.restore_backup(region.view.height, now);
+        cluster.network.close_sessions(index, now.monotonic_ms());
+    }
+}
+
+/// Runs for 15 s, and returns whether a checkpoint has a head of `RESTORED` from after its restore.
+fn have_checkpoints_resumed(cluster: &mut Cluster) -> bool {
+    cluster.run_for(15_000);
+    let Region { view, config, .. } = &cluster.regions[RESTORED];
+    view.get_checkpointed_head().unwrap().height() >= config.restore_height
+}
+
+#[test]
+fn alarm_about_the_only_region_with_a_checkpoint_does_not_split_the_checkpoints() {
+    for (seed, delay_ms) in list_cases() {
+        let mut cluster = restore_between_partitions(seed, delay_ms, true);
+        stop_region(&mut cluster, 1);
+        cluster.run_for(15_000);
+        assert!(!has_diverged(&cluster), "seed {seed}, delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn checkpoints_wait_for_a_declared_loss_only_if_restored_and_stopped_regions_are_a_majority() {
+    for (region_count, restored_count) in [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1), (5, 2)] {
+        let (mut cluster, stopped) = (Cluster::new(region_count, 200, 1), region_count - 1);
+        cluster.step_ms = 20;
+        cluster.run_for(5000);
+        mark_as_restored(&mut cluster, restored_count);
+        stop_region(&mut cluster, stopped);
+        let case = format!("{restored_count} of {region_count} regions are restored");
+        let is_majority = 2 * (restored_count + 1) > region_count;
+        assert_eq!(have_checkpoints_resumed(&mut cluster), !is_majority, "{case}");
+        declare_loss(&mut cluster, stopped);
+        assert!(have_checkpoints_resumed(&mut cluster), "{case}");
+    }
+}
+
+#[test]
+fn checkpoints_resume_after_restores_that_follow_a_checkpoint_with_the_alarm() {
+    for region_count in 3..=5 {
+        let (mut cluster, stopped) = (Cluster::new(region_count, 200, 1), region_count - 1);
+        cluster.step_ms = 20;
+        cluster.run_for(5000);
+        stop_region(&mut cluster, stopped);
+        cluster.run_for(10_000);
+        mark_as_restored(&mut cluster, stopped);
+        assert!(have_checkpoints_resumed(&mut cluster), "{region_count} regions");
     }
 }
 

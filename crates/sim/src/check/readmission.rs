@@ -73,6 +73,23 @@ impl Checker {
         old.get_current() == new.get_current() && old.pending == new.pending
     }
 
+    /// Returns whether `backup`, or a region that is not in `lost_regions`, has every checkpoint,
+    /// committed or as a stored entry.
+    pub fn has_copy_of_checkpoints(
+        &self,
+        lost_regions: &[RegionId],
+        backup: Option<&RegionBackup>,
+    ) -> bool {
+        let Some((last, _)) = self.checkpoints.last() else { return true };
+        let survivors = self.genesis.region_ids().filter(|region| !lost_regions.contains(region));
+        let chains = survivors.map(|region| &self.chains[region.index()]);
+        chains.chain(backup.map(|backup| &backup.chain)).any(|chain| {
+            last.number.checked_sub(chain.checkpoint_tree.size() + 1).is_none_or(|offset| {
+                chain.global_entries.get(offset as usize).is_some_and(|it| it.term == last.term)
+            })
+        })
+    }
+
     /// Returns whether each of `peers` has recorded `request`.
     pub fn have_recorded(&self, peers: &[RegionId], request: &ReadmissionRequest) -> bool {
         let get_epoch =

@@ -74,6 +74,8 @@ pub(crate) fn apply_command(
         AdminAction::DeclareLoss { region, justification } => {
             context.list_peers(Some(*region))?;
             require(is_valid_justification(justification), Reason::InvalidCommand)?;
+            let epoch = current.readmissions.get_epoch(*region);
+            next.readmissions.declared_epochs.insert(*region, epoch);
         }
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;

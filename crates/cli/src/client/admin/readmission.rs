@@ -39,7 +39,8 @@ pub enum Command {
         justification: String,
     },
     /// Stop the channels with a lost region in the other regions, so that `decide-holds` can end
-    /// their holds. It withdraws an approved readmission, and only a new one reopens the channels
+    /// their holds. It withdraws an approved readmission, and only a new one reopens the channels.
+    /// Checkpoints that only the lost region has are given up
     DeclareLoss {
         /// The lost region
         #[arg(value_name = "REGION")]
