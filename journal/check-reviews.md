@@ -84,3 +84,8 @@ record's 839 replies. A new planted violation shows that any other lost transfer
 
 The review found 11382cc as strict: it exempts the same returns as before, and only where their outcome may be lost.
 `readmitted_links` still bounds their total.
+
+## The drill's refunds
+
+026816a2 lets the drill's resends end as `cancelled`. The review, by reading, found it as strict. The expected ids come from the backup's state and the
+destinations' records before the restore, and not from the rebuild. Every resend must have exactly the expected reason, and all six balances are exact.
