@@ -31,19 +31,18 @@ One run each, with the development profile, at the lowest priority on a loaded m
 ## Found on the way
 
 `audit verify-receipt` did not compare a reply's `details` with its receipt. `test-vectors/variants.json` lacked the variants of details, and
-the Rust client's example did not compile.
+the Rust client's example did not compile. The independent checker could not decode a floor behind details, nor the vectors with concealed ones.
 
 ## Checks
 
 The three new process tests passed 20 times each. The fixed seeds, the Go verifier, the Python SDK's tests and one run of the independent checker
-(3 x 3 replicas) pass. Of the seeds 13700000 to 13700199, all but one pass.
+(3 x 3 replicas) pass. Of the seeds 13700000 to 13700199, all but one passed. Seed 13700108 timed out, because the simulated operator never accepted
+what a [second recovery](epochs.md#a-second-recovery-before-the-absent-hosts-have-caught-up) demands. With that fix of the simulator as the only change, it passes.
 
 ## Not done
 
-- **Seed 13700108 fails**, for liveness: a region of three voters waits for `region recover`, which refuses because too few disks are intact to exclude
-  a loss. Seed 13500245 had that symptom without floors. This one passes without them, but its schedule then differs. It is not diagnosed.
 - The cost of the floor's check on a plain transfer is unmeasured. It is one test of the reference's pointer.
-- The independent checker sends and models floors, but reads neither the listing of open holds nor the tables. No test has the auditor replay a
+- The independent checker does not read the tables. No test has the auditor replay a
   rebuild that repeats a hold below its floor.
 - One old open hold makes the listing read all of the bank's later transfers, in bounded pages.
 - The receiver can read the floor. ISO 20022 payments, returns and imports have none.
