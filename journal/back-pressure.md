@@ -149,3 +149,31 @@ binary was a dev build.
 | Messages to one replica | 64 MiB | Dropped. Consensus retransmits, and a forwarded write ends as `outcome_unknown` |
 
 Leader changes, connection events and probe replies are limited only by their rate.
+
+## The bounds of the HTTP server
+
+| Limit, for each replica | Value |
+|---|---|
+| Items in a batch, bulk issuance, lookup or ISO 20022 message | 8,192 |
+| Body of those requests; of any other | 8 MiB; 16 KiB |
+| Headers of a request | 16 KiB in HTTP/2; 32 KiB in HTTP/1.1 |
+| Connections | 8,192; fewer under a [low limit on open files](../docs/operators/deployment.md#sizing) |
+| Requests whose replies are not yet read, refusals included | 81,920 |
+| Single writes in flight | 32,768, each counted once more for every 2 KiB |
+| Batches, bulk issuances and ISO 20022 messages in flight | 64 MiB of bodies, each counted as at least 4 KiB |
+| Lookups, reconciliation reports and audit reads in flight | 8 MiB of bodies, each counted as at least 64 KiB |
+| Feed and statement requests in flight, open streams included | 128, of which 4 read a page at a time |
+| One credential's items in those, counting each page's `limit` and 5 pages for a stream | 196,608, which is 24 full pages |
+| Other reads in flight, proofs of transfers included | 8,192, counted like single writes |
+| Replies to batches and ISO 20022 messages, and those of 4 KiB or more to lookups and other reads | 256 MiB. An item counts as 1 KiB, as 256 bytes with `receipts=shared`, and as 2 KiB in a message |
+| Reads, proofs and resends that wait for the first read of a large old block | 1,024 |
+| At the leader, waiting writes of up to 64 items; of more | 262,144 items each |
+
+From the connections on, the credentials of one role may hold at most as much as remains free, so at
+most half, and a role that holds nothing is always admitted. Revoked and unrecorded credentials take
+nothing from their role, except the recovery operator's.
+An excess connection is closed, and so is one with a request beyond the share of
+unread replies. Any other excess request gets 429 with `Retry-After`. A request that its client cancels
+stops after its present step, and counts until then; a write may still be recorded. A reply is aborted
+if its client reads less than 256 KiB of it in 30 s, which can close its connection. Of 2,048 pending
+TLS handshakes, a new one closes the oldest from the address that has the most.

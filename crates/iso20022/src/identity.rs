@@ -18,6 +18,14 @@
 //!
 //! The caller submits the message on the condition that the keys of the lookup have no newer record,
 //! so that concurrent messages see each other.
+//!
+//! The keys of a flagged payment are `TxId`; `MsgId` with `EndToEndId`; `EndToEndId` with the amount;
+//! and `InstrId` with the amount, if no UETR or `TxId` tells the two apart. With a placeholder in
+//! `EndToEndId`, they must share all other content, and `MsgId` too if only one has the placeholder. A
+//! record from before release 0.4 may lack `MsgId` and its content digest, and is then compared by the
+//! other keys, or by the amount alone if both have a placeholder. An unflagged resend of a whole message
+//! of such records without ids is recognized by `MsgId`, `EndToEndId` and the amount. The rejection of a
+//! pacs.009 with `COVE` or a reimbursement agent leaves its id unused, because its cover shares the UETR.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 

@@ -13,6 +13,8 @@
 //! | Is a copy, or has malformed terms | `RJCT` |
 //! | Has the amount of a record that is not in its message, and either is flagged | `PDNG DUPL` |
 //! | Any other | It is recorded |
+//!
+//! `AM09` is not recorded for a refused original, or for one that has 64 returns.
 
 use std::collections::HashSet;
 

@@ -2,6 +2,11 @@
 //!
 //! The ledger settles on arrival and queues nothing. A payment that is not yet due is therefore
 //! rejected, and the earliest time at which it lapses becomes the transfer's deadline.
+//!
+//! A time of day falls within `IntrBkSttlmDt`, in that date's zone, or else is today. A value without a
+//! UTC offset takes that of `IntrBkSttlmDt`, of a time in `SttlmTmReq` or of `CreDtTm`, in this order.
+//! If none has one, time limits are in UTC, and a date or `FrTm` has begun once UTC or `CreDtTm` has
+//! reached it; `CreDtTm` counts up to 14 hours ahead of UTC.
 
 use jiff::Timestamp;
 use jiff::civil::{Date, Time, date};

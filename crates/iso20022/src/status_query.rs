@@ -2,6 +2,21 @@
 //!
 //! A payment that is not found is never reported as rejected. It may be on its way, in another
 //! region, or recorded under an id that the query omits.
+//!
+//! These must agree with the payment, if the query has them. No other element is compared.
+//!
+//! - `ClrSysRef`, the four ids, and the type in `OrgnlMsgNmId`. A placeholder is ignored only beside
+//!   `OrgnlUETR`. A JSON transfer has its id as UETR, its `reference` or a placeholder as `EndToEndId`,
+//!   and no other id. A record of version 1 has no `InstrId`, and no `TxId` beside a UETR.
+//! - In `OrgnlTxRef`, the amount and the ledger accounts; and `IntrBkSttlmDt`, if the payment has no
+//!   UETR. A record from before version 3 lacks that date, and contradicts only one that had begun in no
+//!   time zone when it was paid.
+//! - The members among the debtor's and the creditor's agents there. An intermediary that was debited or
+//!   credited instead must also be in `InstgAgt` or `InstdAgt` of the `TxInf`.
+//!
+//! A query with only `OrgnlTxId` is `NARR` if a payment with a UETR has that `TxId` and another outcome.
+//! On a ledger that was created with version 1, it is never `AG09`. A payment that its sender's region
+//! rejected is not reported to its payee's bank.
 
 use std::collections::BTreeMap;
 

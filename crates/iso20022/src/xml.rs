@@ -1,4 +1,7 @@
 //! XML input with bounded cost, and XML output.
+//!
+//! Violations of XML that change no value are accepted, such as `--` in a comment, a declaration inside
+//! an envelope or an undeclared prefix of an attribute. `AppHdr` followed by `Document` needs no envelope.
 
 mod encoding;
 mod namespaces;

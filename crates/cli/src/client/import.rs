@@ -2,6 +2,16 @@
 //!
 //! An import validates the whole file before it sends anything. It then sends each bank's rows to
 //! their region in the order of the file, one batch at a time, and reports a result for every row.
+//!
+//! A file that ends without a line end or a closing quotation mark may be cut inside its last cell:
+//!
+//! | Last column | Result |
+//! |---|---|
+//! | An account | Refused |
+//! | `amount` | Refused, unless `--total` confirms it or it has all decimals of its currency |
+//! | `deadline` | Refused, unless it ends in `Z` or a whole offset |
+//! | `reference` | Accepted, with a warning unless there is a `--total` |
+//! | Any other | Accepted |
 
 pub mod accounts;
 mod amount;

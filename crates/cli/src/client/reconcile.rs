@@ -2,6 +2,12 @@
 //!
 //! The equations also hold over a history that a region has rewritten, and say nothing about a
 //! region without a report. So the command succeeds only if neither is the case.
+//!
+//! After 4 s without a covering checkpoint, a region is listed in `unwitnessed_regions`. A region other
+//! than `--region` that gives no checkpoint or report within `--timeout` is in `unread_sources`. Both make
+//! the result provisional; a replica in `unreachable_replicas` does not. `--require-final` adds only the
+//! wait and the exit code to `verdict.is_final`. A replica of release 0.3 reports no flows, so they are
+//! omitted unless a period is given.
 
 mod equations;
 mod finality;
