@@ -28,8 +28,8 @@ A single transfer costs its leader about 130 us, and one of a batch of 100 about
 | A timer, or a limit on requests in flight | Not built. Either makes a call wait, for up to a commit |
 | **A group closes once the ready tasks or threads have run** | Chosen. Batches grow with the client's own load. Calls that arrive apart are not merged, so a bank at a low rate gains nothing |
 | In Rust, the first caller sends the batch | Not built. A caller whose future is no longer polled would block the others, so a task sends it |
-| One attempt for the batch, then single requests | Not built. It needs a second copy of the failover rules, and multiplies the requests during an election |
-| **The batch fails over as usual. After a refusal, each call continues alone** | Chosen. One invalid item, or one full outbox, refuses a whole batch. The calls inherit whether it may have taken effect |
+| The batch fails over as usual, also after a 503 | Built first, and wrong: see below |
+| **The batch fails over while no replica answers. After any error reply, each call continues alone** | Chosen. One invalid item, or one full outbox, refuses a whole batch. The calls inherit whether it may have taken effect |
 | Shared receipts | Rejected: an outcome's receipt would contain other calls' transfers |
 
 A replica charges a refused batch 21 times its CPU time, so a failed batch suspends coalescing for 1 s.
@@ -38,9 +38,13 @@ A replica charges a refused batch 21 times its CPU time, so a failed batch suspe
 delayed coalesced transfers. Such a batch now has `Prefer: wait=0`, and gets 429 instead. The test then found that the listener dropped that header.
 Refusing it also while the bank's handler threads are all taken was removed again: by reasoning, that happens at high rates, where coalescing matters most.
 
+**A wrong guess: that a 503 is about the replica.** While the region's time is paused, a transfer with a deadline gets 503, and so does its batch. The batch was resent until the timeout,
+so that transfers without a deadline failed too: all 21 in a test with 8 threads. A resend that needs an unreachable archive is such an item too. Excluding deadlines would have fixed one case;
+ending the batch at any error reply fixes all, and during an election sends no more requests than a client that never coalesces.
+
 What still differs from single requests:
 
-- A replica without a leader answers `outcome_unknown` if any id of the batch may be in its log, and all its calls report that.
+- After `outcome_unknown` for a batch, a call that then fails alone reports an unknown outcome. A batch's reply waits for its slowest item.
 - A dropped Rust call is resent for as long as another call of its batch is.
 - A batch can wait for one of its bank's handler threads, and a replica of 0.3 ignores `Prefer`.
 

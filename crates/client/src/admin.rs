@@ -71,7 +71,7 @@ impl Client {
             body,
             connection_class: ConnectionClass::Single,
             is_write: false,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         self.send_call(region, call).await
     }

@@ -105,7 +105,7 @@ pub(crate) fn build_large_read(path: String) -> Result<Call, Error> {
         body,
         connection_class: ConnectionClass::Batch,
         is_write: false,
-        waits_when_throttled: true,
+        is_coalesced: false,
     })
 }
 

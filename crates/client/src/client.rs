@@ -175,7 +175,7 @@ impl Client {
             body: body.into(),
             connection_class: ConnectionClass::Single,
             is_write,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         self.execute_call(region, &call).await
     }

@@ -1,9 +1,9 @@
 //! Sends concurrent calls of `Client::send_transfer` as one batch request.
 //!
 //! The first call opens a group, which closes as soon as the runtime has run the tasks that were
-//! ready. No call waits for a timer or for another request's reply. The batch fails over like a single
-//! request. If it is refused, each call continues alone with the rest of its timeout, and so gets its
-//! own error and its own `Retry-After`. See `journal/client-load.md`.
+//! ready. No call waits for a timer or for another request's reply. The batch fails over while no
+//! replica answers. After any error reply, each call continues alone with the rest of its timeout, and
+//! so gets its own error and its own `Retry-After`. See `journal/client-load.md`.
 
 use std::{
     sync::{Arc, Weak},
@@ -145,7 +145,7 @@ async fn send_group(group: Arc<Group>, region: Arc<Region>, start_time: Instant)
         }
         Err(error) => {
             region.coalescer.lock().suspension_end = Some(Instant::now() + SUSPENSION);
-            // A refusal can be about another item, so it is never a call's result.
+            // An error reply can be about another item, so only a timeout is a call's result.
             let is_final = error.get_problem().is_none() && start_time.elapsed() >= group.timeout;
             let create_result = || match is_final {
                 true => ItemResult::Final(Err(error.clone())),
@@ -161,7 +161,7 @@ fn build_batch(items: &[Item]) -> Call {
     let bodies: Vec<_> = items.iter().map(|item| &*item.body).collect();
     let body = [br#"{"items":["#, &*bodies.join(&b','), b"]}"].concat();
     let path = PathAndQuery::from_static("/v1/transfers/batch");
-    Call { waits_when_throttled: false, ..build_write(path, body.into(), ConnectionClass::Single) }
+    Call { is_coalesced: true, ..build_write(path, body.into(), ConnectionClass::Single) }
 }
 
 fn decode_results(call: &Call, body: &[u8], item_count: usize) -> Result<BatchReply<Uuid>, Error> {

@@ -31,7 +31,7 @@ impl Client {
             body,
             connection_class,
             is_write: true,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         let report = self.execute_call(region, &call).await?;
         let check = self.check_status_report(region, &report, &call.body).await;
@@ -67,7 +67,7 @@ impl Client {
             body,
             connection_class: ConnectionClass::Single,
             is_write: false,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         self.send_call(region, call).await
     }

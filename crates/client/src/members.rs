@@ -17,7 +17,7 @@ impl Client {
             body,
             connection_class: ConnectionClass::Single,
             is_write: false,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         let sets = self.send_call(region, call).await?;
         accept_reply(sets, |sets: &MemberSets| self.check_region(&sets.region, region))
@@ -32,7 +32,7 @@ impl Client {
             body,
             connection_class: ConnectionClass::Single,
             is_write: false,
-            waits_when_throttled: true,
+            is_coalesced: false,
         };
         let enrollment = self.send_call(region, call).await?;
         accept_reply(enrollment, |enrollment: &Enrollment| {

@@ -380,14 +380,7 @@ pub(crate) fn build_write(
     body: Bytes,
     connection_class: ConnectionClass,
 ) -> Call {
-    Call {
-        method: Method::POST,
-        path,
-        body,
-        connection_class,
-        is_write: true,
-        waits_when_throttled: true,
-    }
+    Call { method: Method::POST, path, body, connection_class, is_write: true, is_coalesced: false }
 }
 
 pub(crate) fn build_json_write(

@@ -42,8 +42,9 @@ pub(crate) struct Call {
     pub body: Bytes,
     pub connection_class: ConnectionClass,
     pub is_write: bool,
-    /// If false, the replica refuses the request instead of delaying it, and a 429 is final.
-    pub waits_when_throttled: bool,
+    /// Whether it carries the transfers of several calls. The replica then refuses it instead of
+    /// delaying it, and every error reply is final, because that may concern only one transfer.
+    pub is_coalesced: bool,
 }
 
 /// When a call makes another attempt.
@@ -72,7 +73,7 @@ impl Call {
             body,
             connection_class,
             is_write: false,
-            waits_when_throttled: true,
+            is_coalesced: false,
         }
     }
 
@@ -208,7 +209,7 @@ impl Call {
             let content_type = header::HeaderValue::from_static(content_type);
             request.headers_mut().insert(header::CONTENT_TYPE, content_type);
         }
-        if !self.waits_when_throttled {
+        if self.is_coalesced {
             request
                 .headers_mut()
                 .insert(PREFER_HEADER, header::HeaderValue::from_static(NO_WAIT_PREFERENCE));
@@ -469,7 +470,8 @@ impl<'a> Progress<'a> {
                     self.next_attempt_time = now + retry_after;
                     self.start_time = self.next_attempt_time;
                 }
-                if !(retries_enabled && self.call.waits_when_throttled)
+                if !retries_enabled
+                    || self.call.is_coalesced
                     || self.next_attempt_time >= self.start_time + timeout
                 {
                     return Err(Error::Refused(problem));
@@ -490,7 +492,7 @@ impl<'a> Progress<'a> {
                     self.refusal_duration = Some(now - attempt.start_time);
                 }
                 let cause = format!("{}: {cause}", self.region.replicas[attempt.index].url);
-                if !retries_enabled {
+                if !retries_enabled || has_reply && self.call.is_coalesced {
                     return Err(Error::Unavailable(cause));
                 }
                 self.last_cause = Some(cause);

@@ -58,14 +58,15 @@ def run_concurrently(
     ("batch_replies", "expected", "expected_single_count"),
     [
         (["ok"], [bytes] * 3, 0),
-        (["outcome_unknown", "ok"], [bytes] * 3, 0),
+        (["no_connection", "ok"], [bytes] * 3, 0),
         (["invalid_request"], [RefusedError, bytes, bytes], 3),
         (["overloaded", "ok"], [RefusedError, bytes, bytes], 3),
-        (["outcome_unknown", "invalid_request"], [OutcomeUnknownError, bytes, bytes], 3),
+        (["outcome_unknown"], [OutcomeUnknownError, bytes, bytes], 3),
         (["reordered"], [OutcomeUnknownError, bytes, bytes], 3),
         (["interrupt"], [OutcomeUnknownError, bytes, bytes], 2),
-        (["unavailable"], [UnavailableError] * 3, 0),
-        (["outcome_unknown", "unavailable"], [OutcomeUnknownError] * 3, 0),
+        (["unavailable"], [RefusedError, bytes, bytes], 3),
+        (["no_connection"], [UnavailableError] * 3, 0),
+        (["no_reply", "no_connection"], [OutcomeUnknownError] * 3, 0),
     ],
 )
 def test_result_of_each_call_after_its_batch(
@@ -88,6 +89,11 @@ def test_result_of_each_call_after_its_batch(
         paths.append(request.url.path)
         if code == "interrupt":
             raise KeyboardInterrupt
+        if code == "no_reply":
+            request.extensions["trace"]("http11.send_request_headers.started")
+            raise httpx.ReadError(code)
+        if code == "no_connection":
+            raise httpx.ConnectError(code)
         if code in STATUSES:
             document = {"status": STATUSES[code], "code": code, "detail": ""}
         stream = httpx.ByteStream(json.dumps(document).encode())
@@ -95,7 +101,7 @@ def test_result_of_each_call_after_its_batch(
 
     def send_transfer(index: int) -> bytes:
         call = Call("sg", "/single", body=b'{"id":"%d"}' % index, is_write=True)
-        timeout = 2 if batch_replies[-1] == "unavailable" else TIMEOUT_SECONDS
+        timeout = 3 if batch_replies[-1] == "no_connection" else TIMEOUT_SECONDS
         reply = coalescer.execute_transfer(call, str(index), timeout)
         assert json.loads(reply) == {"id": str(index)}
         return reply

@@ -118,13 +118,27 @@ async fn refusal_after_a_batch_is_definite_only_if_the_batch_had_no_effect() {
         let first_failure = first_failure("cause".into());
         let is_unknown = matches!(first_failure, ServiceError::UnknownOutcome(_));
         cluster.lock_state("sg").failures.push_back(first_failure);
-        cluster.lock_state("sg").failures.extend(vec![ServiceError::Stopped("cause".into()); 3]);
+        cluster.lock_state("sg").failures.extend(vec![ServiceError::Stopped("cause".into()); 2]);
         for result in send_concurrently(&cluster.create_client("bank-1"), &build_transfers(2)).await
         {
             let error = result.unwrap_err();
             assert_eq!(error.is_outcome_unknown(), is_unknown, "{error}");
             assert_eq!(error.has_code(ProblemCode::ChannelStopped), !is_unknown, "{error}");
         }
+        assert_eq!(cluster.lock_state("sg").submissions.len(), 3);
+    }
+}
+
+/// Such a reply can be about one transfer, such as one whose deadline the region cannot decide.
+#[tokio::test]
+async fn batch_is_not_resent_after_a_server_error() {
+    for create_failure in [ServiceError::Unavailable, ServiceError::UnknownOutcome] {
+        let cluster = Cluster::start();
+        cluster.lock_state("sg").failures.push_back(create_failure("cause".into()));
+        let results =
+            send_concurrently(&cluster.create_client("bank-1"), &build_transfers(3)).await;
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        // The batch, and three single requests.
         assert_eq!(cluster.lock_state("sg").submissions.len(), 4);
     }
 }

@@ -1,9 +1,9 @@
 """Sends the transfers of concurrent calls as one batch request.
 
 The first call opens a group, and closes it as soon as the threads that were ready have run. No call
-waits for a timer or for another request's reply. The batch fails over like a single request. If it
-is refused, each call continues alone with the rest of its timeout, and so gets its own error and
-its own `Retry-After`. See `journal/client-load.md`.
+waits for a timer or for another request's reply. The batch fails over while no replica answers.
+After any error reply, each call continues alone with the rest of its timeout, and so gets its own
+error and its own `Retry-After`. See `journal/client-load.md`.
 """
 
 import json
@@ -106,9 +106,7 @@ class Coalescer:
             return
         # Without `receipts=shared`, each outcome has its own receipt, as in a single reply.
         body = b'{"items":[%b]}' % b",".join(group.bodies.values())
-        call = Call(
-            region, "/v1/transfers/batch", body=body, is_write=True, waits_when_throttled=False
-        )
+        call = Call(region, "/v1/transfers/batch", body=body, is_write=True, is_coalesced=True)
         group.may_have_applied = True
         try:
             reply = self._execute_call(call, deadline - time.monotonic())
@@ -116,10 +114,8 @@ class Coalescer:
         except (RefusedError, UnavailableError, OutcomeUnknownError) as error:
             self._suspension_ends[region] = time.monotonic() + SUSPENSION_SECONDS
             group.may_have_applied = isinstance(error, OutcomeUnknownError)
-            # A refusal can be about another item, so it is never a call's result. An unavailable
-            # region is final before the timeout, because a further attempt would be interrupted.
-            has_timed_out = group.may_have_applied and time.monotonic() >= deadline
-            if isinstance(error, UnavailableError) or has_timed_out:
+            # An error reply can be about another item, so only a timeout is a call's result.
+            if not isinstance(error, RefusedError) and time.monotonic() >= deadline:
                 group.results = {it: type(error)(*error.args) for it in group.bodies}
 
 

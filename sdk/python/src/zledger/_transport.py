@@ -50,8 +50,9 @@ class Call:
     is_write: bool = False
     wait_seconds: float = 0
     """How long the server may deliberately wait before it replies."""
-    waits_when_throttled: bool = True
-    """If false, the replica refuses the request instead of delaying it, and a 429 is final."""
+    is_coalesced: bool = False
+    """Whether it carries the transfers of several calls. The replica then refuses it instead of
+    delaying it, and every error reply is final, because that may concern only one transfer."""
     may_have_applied: bool = False
     """Whether an earlier request with the same write may have taken effect."""
     follower_timeout: float | None = None
@@ -160,7 +161,10 @@ class _Attempts:
         except ValidationError:
             cause = f"HTTP {response.status_code} without a problem document"
             return self._record_failure(index, cause, may_have_applied=True)
-        return self._handle_problem(index, problem, response.headers.get("retry-after", ""))
+        delay = self._handle_problem(index, problem, response.headers.get("retry-after", ""))
+        if self._call.is_coalesced:
+            raise self._select_error(RefusedError(problem))
+        return delay
 
     def _create_watcher(self, index: int) -> Watcher | None:
         """Return a callback that ends an attempt at `index` once another replica leads."""
@@ -183,7 +187,7 @@ class _Attempts:
         if problem.code in NO_EFFECT_CODES:
             self._refusal_seconds = time.monotonic() - self._attempt_time
             return self._record_failure(index, str(problem), may_have_applied=False)
-        if problem.status == HTTPStatus.TOO_MANY_REQUESTS and self._call.waits_when_throttled:
+        if problem.status == HTTPStatus.TOO_MANY_REQUESTS:
             seconds = int(retry_after) if retry_after.isdecimal() else DEFAULT_RETRY_AFTER_SECONDS
             delay = seconds * random.uniform(1, 1.25)
             if delay < self._get_remaining_seconds():
@@ -250,7 +254,7 @@ class _Attempts:
 
         self._is_sent, call = False, self._call
         headers = {} if call.body is None else {"content-type": call.content_type}
-        if not call.waits_when_throttled:
+        if call.is_coalesced:
             headers["prefer"] = "wait=0"
         start_step()
         with self._http.stream(
