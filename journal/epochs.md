@@ -44,6 +44,23 @@ would find a majority of intact disks. The model refutes the protocol without ei
 - The check for a majority of keys read only the newest member set, and so missed a voter whose removal was pending. A backup of two voters that ended there
   could not be recovered (seed 13202084 with `--size 3x1 --lose-regions true`).
 
+## A seal that is lost during the recovery
+
+The model's larger bounds were in an ignored test that CI did not run. Both of its cases failed.
+
+With two lost disks, member 2 is sealed and reports an intact log, loses its disk, rejoins the old leader, and helps it to commit. The leader
+then loses its disk too, and only then gets its seal. Two reports look intact, so the epoch declared no loss. On real hosts, both disks
+would have to be replaced while one request is in flight.
+
+| Option | Verdict |
+|---|---|
+| Read every report again after the last seal | Rejected by reasoning: with five members, the seal can be lost after that |
+| Require every sealed replica to start | It only changes the exit code. A majority that has started runs anyway |
+| **Start the intact replicas first, and the others only if those exclude a loss** | Chosen. A start is bound to the sealed process, so it confirms the report. It costs one round trip, and only beside a replaced disk |
+
+The second failure was the model's own: it ordered epochs by number, and so took a declared loss for an undeclared one when a lost disk made
+two numbers equal. It now orders them by id.
+
 ## The wait for the other regions
 
 After a recovery or an unproven election, writes waited until each peer's gateway had verified a new head. A deposed gateway does that
@@ -54,8 +71,10 @@ From version 4 the wait needs the peer's committed record too. Release 0.3 repor
 
 | Model, three members | States | Result |
 |---|---|---|
-| One recovery at any time, one lost disk, two entries | 131,234 | Safe |
-| Two recoveries, either interrupted at any step | 604,530 | Safe |
+| One recovery at any time, one lost disk, two entries | 141,474 | Safe |
+| Two recoveries, either interrupted at any step | 537,580 | Safe |
+| One recovery, two lost disks, three entries | 8,759,758 | Safe, in 215 s of CPU time and 3 GB |
+| Two recoveries at any time | 1,817,719 | Safe, in 35 s |
 | Without the minimum log, the separation, the join as behind, or either inheritance | | Counterexamples |
 
 Seeds 0..300 and 13300000..13301000 passed. A local 3 x 7 cluster under 7,600 transfers/s lost the power of one region four times, with the leader and one or two other hosts dead. Twice,

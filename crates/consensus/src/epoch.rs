@@ -4,8 +4,9 @@
 //!
 //! 1. It *seals* a majority. A sealed member takes no further part in its earlier epoch.
 //! 2. [`select_base`] chooses the newest of their logs, and decides whether it has every commit.
-//! 3. It *starts* the sealed members. They have promised nothing in the new epoch, so they are
-//!    recovered whatever their disks have lost. They vote only for a log that reaches the base.
+//! 3. It *starts* the sealed members, the intact ones first. They have promised nothing in the new
+//!    epoch, so they are recovered whatever their disks have lost. They vote only for a log that
+//!    reaches the base.
 //!
 //! The caller drops the messages between members of different epochs. Any other member joins as one
 //! that is behind, once the epoch has committed an entry. `journal/epochs.md` has the alternatives.
@@ -130,4 +131,18 @@ pub fn select_base(reports: &BTreeMap<u8, LogReport>) -> Option<BaseSelection> {
     // The source of an interrupted recovery may be the only member with its base.
     may_lack_commits |= reports.values().any(|it| it.epoch.start.base > newest.last);
     Some(BaseSelection { source, base: newest.last, has_majority, may_lack_commits })
+}
+
+/// Returns whether the members that `has_started` selects suffice to exclude a loss, as the result
+/// of [`select_base`] for `reports` does. Only then may a member start that is not intact.
+///
+/// A member that loses its disk after its report forgets its seal, and can acknowledge entries that
+/// no report has. It then refuses the start, so a start shows that its report is still valid.
+pub fn is_loss_excluded(
+    reports: &BTreeMap<u8, LogReport>,
+    has_started: impl Fn(u8) -> bool,
+) -> bool {
+    let mut confirmed = reports.clone();
+    confirmed.iter_mut().for_each(|(&member, report)| report.is_behind |= !has_started(member));
+    select_base(&confirmed).is_some_and(|selection| !selection.may_lack_commits)
 }

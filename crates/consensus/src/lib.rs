@@ -39,7 +39,7 @@ pub use configuration::{Configuration, MemberMask};
 pub use driver::{Consensus, RecoveryQuorum};
 pub use epoch::{
     BaseSelection, Epoch, EpochStart, LogReport, MAX_EPOCH_NUMBER, create_epoch_id,
-    get_epoch_number, has_epoch_boundary, select_base,
+    get_epoch_number, has_epoch_boundary, is_loss_excluded, select_base,
 };
 pub use log::{Entry, HardState, LogPosition, LogSource};
 pub use message::{Message, Promise, Urgency};

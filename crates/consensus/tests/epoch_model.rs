@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use zledger_consensus::{
-    Epoch, EpochStart, LogPosition, LogReport, create_epoch_id, has_epoch_boundary, select_base,
+    Epoch, EpochStart, LogPosition, LogReport, create_epoch_id, has_epoch_boundary,
+    is_loss_excluded, select_base,
 };
 
 /// The protocol, or the omission of one rule, which the checker must refute.
@@ -28,6 +29,8 @@ enum Variant {
     NoInheritedLoss,
     /// A recovery ignores the base of an interrupted one.
     NoInheritedBase,
+    /// A member that is not intact starts before the intact ones.
+    NoStartOrder,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -60,6 +63,8 @@ struct Recovery {
     id: u64,
     members: u8,
     reports: BTreeMap<u8, LogReport>,
+    /// The intact members that have started an epoch which declares no loss.
+    started_members: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -158,7 +163,7 @@ impl Group {
         let leader = &mut state.members[index];
         leader.log.push(leader.term);
         leader.acknowledgements = Some(1 << index);
-        leader.is_superseded = has_epoch_boundary(leader.epoch.start.id, state.committed.1.id);
+        leader.is_superseded = leader.epoch.start.id < state.committed.1.id;
         (state.entry_count <= self.max_entry_count).then_some(())
     }
 
@@ -193,7 +198,8 @@ impl Group {
         if committed.starts_with(&leader.log) {
             return Some(());
         }
-        if has_epoch_boundary(start.id, last_start.id) {
+        // The ids of two recoveries are in their order, also if a lost disk makes their numbers equal.
+        if start.id < last_start.id {
             // The acknowledgements preceded the seal, and the later epoch lacks the entry.
             let has_declaration = state.has_declared_loss();
             state.has_undeclared_loss |= !has_declaration;
@@ -221,12 +227,20 @@ impl Group {
     }
 
     fn start_member(&self, state: &mut State, index: usize) -> Option<()> {
-        let (member, Recovery { id, members, reports }) =
-            (&mut state.members[index], &state.recovery);
+        let (member, Recovery { id, members, reports, started_members }) =
+            (&mut state.members[index], &mut state.recovery);
         let is_complete = reports.len() == members.count_ones() as usize;
         (is_complete && member.epoch.id == *id && member.epoch.is_sealed()).then_some(())?;
         let selection = select_base(reports).filter(|it| it.has_majority)?;
         let (base, may_lack_commits) = (selection.base, selection.may_lack_commits);
+        if !may_lack_commits && self.variant != Variant::NoStartOrder {
+            match reports[&(index as u8)].is_intact() {
+                true => *started_members |= 1 << index,
+                false => {
+                    is_loss_excluded(reports, |it| *started_members >> it & 1 == 1).then_some(())?
+                }
+            }
+        }
         member.epoch.start = EpochStart { id: *id, base, may_lack_commits };
         (member.term, member.is_behind, member.acknowledgements) = (*id, false, None);
         Some(())
@@ -307,7 +321,7 @@ impl Model for Group {
                 let max_term = terms.map(|it| it.term.max(it.epoch.id)).max()?;
                 state.recovery_count += 1;
                 let id = create_epoch_id(max_term, 100 * u64::from(state.recovery_count));
-                state.recovery = Recovery { id, members, reports: BTreeMap::new() };
+                state.recovery = Recovery { id, members, ..Recovery::default() };
             }
             Action::Seal(index) => self.seal_member(&mut state, index)?,
             Action::Start(index) => self.start_member(&mut state, index)?,
@@ -367,8 +381,13 @@ fn repeated_recovery_is_safe() {
 
 #[test]
 #[ignore = "explores millions of states"]
-fn larger_recoveries_are_safe() {
+fn recovery_with_two_lost_disks_is_safe() {
     assert_safety(Group { max_entry_count: 3, max_loss_count: 2, ..ONE_RECOVERY });
+}
+
+#[test]
+#[ignore = "explores millions of states"]
+fn repeated_recovery_at_any_time_is_safe() {
     assert_safety(Group { has_early_recovery: true, ..TWO_RECOVERIES });
 }
 
@@ -395,14 +414,38 @@ fn seal_is_necessary() {
     let actions = [
         vec![Elect { candidate: 0, voters: 0b00111 }, Replicate { leader: 0, follower: 1 }],
         vec![LoseDisk(1), BeginRecovery { members: 0b11110 }, Seal(1), Seal(2), Seal(3), Seal(4)],
-        vec![Replicate { leader: 0, follower: 2 }, Commit(0), Start(1), Start(3), Start(4)],
+        vec![Replicate { leader: 0, follower: 2 }, Commit(0)],
+        vec![Start(2), Start(3), Start(4), Start(1)],
         vec![Elect { candidate: 3, voters: 0b11010 }, Replicate { leader: 3, follower: 1 }],
         vec![Replicate { leader: 3, follower: 4 }, Commit(3)],
     ];
     for (variant, expected) in [(Variant::NoSeal, Some(true)), (Variant::Complete, None)] {
         let group = Group { variant, member_count: 5, ..ONE_RECOVERY };
-        let take_step = |state: State, &action: &Action| group.next_state(&state, action);
-        let last = actions.iter().flatten().try_fold(group.init_states().remove(0), take_step);
-        assert_eq!(last.map(|state| state.has_undeclared_loss), expected);
+        assert_eq!(find_undeclared_loss(group, &actions.concat()), expected);
     }
+}
+
+/// Member 2 forgets its seal, and helps to commit an entry that its report lacks. The search needs
+/// millions of states for this path.
+#[test]
+fn intact_members_must_start_first() {
+    use Action::{BeginRecovery, Commit, Elect, LoseDisk, Propose, Replicate, Seal, Start};
+    let replicate = |leader, follower| Replicate { leader, follower };
+    let actions = [
+        vec![BeginRecovery { members: 0b111 }, Elect { candidate: 0, voters: 0b011 }],
+        vec![replicate(0, 1), Commit(0), Seal(2), LoseDisk(2), replicate(0, 2)],
+        vec![Propose(0), replicate(0, 2), Commit(0), LoseDisk(0), Seal(0), Seal(1)],
+        vec![Start(1), Start(0), Elect { candidate: 1, voters: 0b011 }, replicate(1, 0), Commit(1)],
+    ];
+    for (variant, expected) in [(Variant::NoStartOrder, Some(true)), (Variant::Complete, None)] {
+        let group = Group { variant, max_entry_count: 3, ..ONE_RECOVERY };
+        assert_eq!(find_undeclared_loss(group, &actions.concat()), expected);
+    }
+}
+
+/// Returns whether `actions` end in an undeclared loss, or `None` if one of them is impossible.
+fn find_undeclared_loss(group: Group, actions: &[Action]) -> Option<bool> {
+    let take_step = |state: State, &action: &Action| group.next_state(&state, action);
+    let last = actions.iter().try_fold(group.init_states().remove(0), take_step)?;
+    Some(last.has_undeclared_loss)
 }

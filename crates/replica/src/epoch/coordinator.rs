@@ -8,7 +8,9 @@ use std::future::Future;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use zledger_consensus::{BaseSelection, EpochStart, create_epoch_id, select_base};
+use zledger_consensus::{
+    BaseSelection, EpochStart, LogReport, create_epoch_id, is_loss_excluded, select_base,
+};
 use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
 use zledger_types::{
@@ -111,6 +113,8 @@ struct Plan {
     selection: BaseSelection,
     source: ReplicaReport,
     participants: BTreeSet<u8>,
+    /// The input of the selection.
+    logs: BTreeMap<u8, LogReport>,
     findings: Findings,
 }
 
@@ -142,17 +146,36 @@ pub async fn recover_region(
     }
 
     let record = create_record(transport, id, &plan, &reports, options).map_err(add_remedy)?;
+    let replicas = start_replicas(transport, &record, &plan).await.map_err(add_remedy)?;
+    let losses = [plan.findings.host_losses, plan.findings.peer_losses].concat();
+    Ok(RecoveryOutcome { record, source: plan.selection.source, replicas, losses })
+}
+
+/// Returns the participants that have started the epoch, which are enough for an election.
+async fn start_replicas(
+    transport: &impl RecoveryTransport,
+    record: &EpochRecord,
+    Plan { selection, source, participants, logs, .. }: &Plan,
+) -> Result<Vec<u8>, String> {
     let step = RecoveryStep::Start(Box::new(record.clone()));
-    let (started, errors) = run_steps(transport, &plan.participants, &step).await;
-    let source = plan.selection.source;
+    let (first, deferred): (BTreeSet<u8>, BTreeSet<u8>) =
+        participants.iter().partition(|it| selection.may_lack_commits || logs[it].is_intact());
+    let (mut started, mut errors) = run_steps(transport, &first, &step).await;
+    if selection.may_lack_commits || is_loss_excluded(logs, |it| started.contains_key(&it)) {
+        let (reports, refusals) = run_steps(transport, &deferred, &step).await;
+        started.extend(reports);
+        errors.extend(refusals);
+    }
+    // The source may have joined the epoch instead, if an intact voter has the same log.
+    let voter_groups = &source.log.voter_groups;
+    let has_base = |voter: &u8| started.contains_key(voter) && logs[voter].last == selection.base;
     let is_majority = |voters: &Vec<u8>| {
         2 * voters.iter().filter(|voter| started.contains_key(voter)).count() > voters.len()
     };
-    if !started.contains_key(&source) || !plan.source.log.voter_groups.iter().all(is_majority) {
-        return Err(add_remedy(format!("too few replicas have started the epoch: {errors:?}")));
+    match voter_groups.iter().flatten().any(has_base) && voter_groups.iter().all(is_majority) {
+        true => Ok(started.into_keys().collect()),
+        false => Err(format!("too few replicas have started the epoch: {errors:?}")),
     }
-    let losses = [plan.findings.host_losses, plan.findings.peer_losses].concat();
-    Ok(RecoveryOutcome { record, source, replicas: started.into_keys().collect(), losses })
 }
 
 /// Returns the replies of `replicas`, and the errors of the others.
@@ -263,7 +286,7 @@ async fn plan_recovery(
     }
     selection.may_lack_commits |=
         !findings.host_losses.is_empty() || !findings.peer_losses.is_empty();
-    (problems.is_empty().then_some(Plan { selection, source, participants, findings }))
+    (problems.is_empty().then_some(Plan { selection, source, participants, logs, findings }))
         .ok_or_else(|| problems.join("\n"))
 }
 

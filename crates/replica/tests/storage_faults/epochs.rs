@@ -7,9 +7,10 @@ use zledger_replica::epoch::{
     recover_region,
 };
 use zledger_replica::{DiskOrigin, Service};
-use zledger_storage::Disk;
+use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{AuditTree, ProtocolVersion, QuarantineKind};
 
+use crate::corruption::list_segments;
 use crate::region::{Region, TestPorts, assert_waiting};
 
 struct Services {
@@ -230,6 +231,26 @@ fn interrupted_recovery_of_a_running_region_is_repeated_without_a_loss() {
     }
 }
 
+/// A replica that refuses its start may have lost its seal, and acknowledged more than it reported.
+#[test]
+fn replaced_disk_starts_only_after_the_disks_that_exclude_a_loss() {
+    let mut region = Region::create(3, 20);
+    region.kill_all();
+    region.format(0, DiskOrigin::Replaced);
+    // The seal keeps the region from resuming by itself.
+    cut_power_and_start(&mut region, &[0, 1]);
+    let service = region.get_service(1);
+    let seal = service.run_recovery_step(RecoveryStep::Seal(1 << 44), Vec::new());
+    region.run_to_completion(seal).unwrap();
+    region.start(2);
+    region.run_for(3000);
+    let error = run_recovery(&mut region, None, &[2]).unwrap_err();
+    assert!(error.contains("too few replicas have started"), "{error}");
+    assert_waiting(&mut region, 0, "sealed for epoch 2");
+    recover_without_loss(&mut region);
+    region.check_history();
+}
+
 /// The disk could be a copy from before the start, and have forgotten the epoch's entries.
 #[test]
 fn start_is_refused_after_a_restart() {
@@ -286,4 +307,95 @@ fn host_of_a_forgotten_epoch_with_the_same_number_is_quarantined() {
     let quarantine = region.get_status(0).storage.quarantine.unwrap();
     assert!(quarantine.cause.contains("may be their only copy"), "{}", quarantine.cause);
     assert!(region.get_status(2).term < forgotten_term);
+}
+
+/// Returns a stopped region whose machines were all rolled back once, and the data directory and
+/// the key directory of replica 2 from before that. They have other blocks at the same heights.
+fn create_forked_region() -> (Region, [MemoryDisk; 2]) {
+    let mut region = Region::create(3, 20);
+    let old_disks = [0, 1, 2].map(|index| region.machines[index].disk.deep_copy());
+    region.send_transfers(8);
+    region.run_for(3000);
+    region.kill_all();
+    let lost_disks = [&region.machines[2].disk, &region.machines[2].key_disk].map(Clone::clone);
+    (0..).zip(old_disks).for_each(|(index, disk)| region.restore_machine(index, disk));
+    cut_power_and_start(&mut region, &[0, 1, 2]);
+    region.wait_for_leader();
+    region.run_for(30_000);
+    region.kill_all();
+    (region, lost_disks)
+}
+
+#[test]
+fn log_with_other_committed_blocks_is_refused() {
+    let (mut region, [disk, _]) = create_forked_region();
+    region.restore_machine(2, disk);
+    cut_power_and_start(&mut region, &[0, 2]);
+    let expected = "replica 2 has committed blocks that the selected log of replica 0 lacks";
+    let refusal = require_refusal(&mut region);
+    assert!(refusal.contains(expected) && !refusal.contains("--accept-loss-above"), "{refusal}");
+}
+
+#[test]
+fn commit_index_of_another_term_is_a_loss_below_the_end_of_the_log() {
+    let (mut region, [_, key_disk]) = create_forked_region();
+    assert_other_blocks_are_named(&mut region, key_disk);
+}
+
+/// Gives replica 2 an empty data directory and `key_disk`, whose commit index the recovery must name.
+fn assert_other_blocks_are_named(region: &mut Region, key_disk: MemoryDisk) {
+    region.format(2, DiskOrigin::Replaced);
+    region.machines[2].key_disk = key_disk;
+    cut_power_and_start(region, &[0, 2]);
+    let (_, refusal) = require_loss_refusal(region);
+    assert!(refusal.contains("replica 2 has recorded height"), "{refusal}");
+    assert!(refusal.contains("the log has other blocks up to there"), "{refusal}");
+}
+
+/// Like [`create_forked_region`], with the directories of a cluster that the region has replaced.
+fn create_second_cluster() -> (Region, [MemoryDisk; 2]) {
+    let mut region = Region::create(3, 20);
+    region.run_for(3000);
+    let machine = &region.machines[2];
+    let earlier_disks = [&machine.disk, &machine.key_disk].map(MemoryDisk::deep_copy);
+    let earlier_term = region.get_status(2).term;
+    region.create_cluster(20);
+    region.run_for(30_000);
+    assert_eq!(region.get_status(2).term, earlier_term, "only the creation times may differ");
+    region.kill_all();
+    (region, earlier_disks)
+}
+
+#[test]
+fn logs_of_different_clusters_are_refused() {
+    let (mut region, [disk, _]) = create_second_cluster();
+    region.restore_machine(2, disk);
+    cut_power_and_start(&mut region, &[0, 2]);
+    let refusal = require_refusal(&mut region);
+    assert!(refusal.contains("replicas 2 and 0 have logs of different clusters"), "{refusal}");
+}
+
+#[test]
+fn commit_index_of_another_cluster_is_a_loss_despite_an_equal_term() {
+    let (mut region, [_, key_disk]) = create_second_cluster();
+    assert_other_blocks_are_named(&mut region, key_disk);
+}
+
+#[test]
+fn commit_index_of_a_directory_without_a_log_names_the_lost_heights() {
+    let mut region = Region::create(3, 20);
+    let old_disks = [0, 1].map(|index| region.machines[index].disk.deep_copy());
+    region.send_transfers(8);
+    let committed_height = region.get_status(2).height;
+    region.run_for(3000);
+    region.kill_all();
+    (0..).zip(old_disks).for_each(|(index, disk)| region.restore_machine(index, disk));
+    let disk = region.machines[2].disk.clone();
+    list_segments(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+    region.restore_machine(2, disk);
+    cut_power_and_start(&mut region, &[0, 2]);
+    let (height, refusal) = require_loss_refusal(&mut region);
+    let prefix = format!("lacks at least heights {} to ", height + 1);
+    let last_height = refusal.split_once(&prefix).expect(&refusal).1.lines().next().unwrap();
+    assert!(last_height.parse::<u64>().unwrap() >= committed_height, "{refusal}");
 }
