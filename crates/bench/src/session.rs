@@ -42,7 +42,7 @@ pub struct Recording {
     pub send_delays: ChunkedList<TimedSample>,
     pub proof_reads: ChunkedList<ProofRead>,
     pub history_requests: ChunkedList<HistoryRequest>,
-    /// When each account read without `min_checkpoint` failed. None is retried.
+    /// When each account read was [refused](is_refusal). None is retried.
     pub failed_account_reads: ChunkedList<Timestamp>,
     /// Replies that are wrong by themselves.
     pub violations: Violations,
@@ -298,11 +298,10 @@ impl Session {
             completed_at: self.context.clock.read_time(),
             balance: None,
         };
-        let body = self.allow_not_found(kind, body);
-        if body.is_err() && min_checkpoint == 0 {
+        if body.as_ref().is_err_and(|error| is_refusal(error, min_checkpoint)) {
             self.recording.lock().failed_account_reads.push(read.completed_at);
         }
-        let Some(body) = body? else {
+        let Some(body) = self.allow_not_found(kind, body)? else {
             return Ok((read, 0));
         };
         let convert = || {
@@ -386,5 +385,27 @@ impl Session {
         let description = format_args!("reply about {subject}: {error:#}");
         self.recording.lock().violations.add(ViolationKind::InvalidReply, description);
         error
+    }
+}
+
+/// Returns whether the `error` of an account read counts toward `max_refusals`. The API must refuse
+/// a `min_checkpoint` that the region does not have yet, so only that cause is exempt.
+fn is_refusal(error: &Error, min_checkpoint: u64) -> bool {
+    let is_behind = error.to_string().contains("remote accounts are readable at checkpoint");
+    !(error.has_code(api::ProblemCode::NotFound) || (min_checkpoint > 0 && is_behind))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_ahead_of_the_readable_checkpoint_is_no_refusal() {
+        let behind = "remote accounts are readable at checkpoint 0, which is below 7";
+        let cases = [(behind, 7, false), (behind, 0, true), ("too many reads in flight", 7, true)];
+        for (cause, min_checkpoint, expected) in cases {
+            let error = Error::Unavailable(cause.to_owned());
+            assert_eq!(is_refusal(&error, min_checkpoint), expected, "{cause}, {min_checkpoint}");
+        }
     }
 }
