@@ -204,6 +204,9 @@ one region that has reopened the channel blocks it. A retired epoch is above eve
 design it started, and its payees could spend refunded credits. Each declaring region therefore sends it a signed `LossDeclaration`, and it stops
 once all regions without an alarm have. One region's word must not stop another's local writes.
 
+A partial declaration is an open bug. The returning region has no alarm, but the declaring one accepts none of its heads, so it gets no
+further checkpoint. Stopping it on one region's word breaks the rule above, and withdrawing a declaration needs a command and a model of its own.
+
 ## Two regions that are lost together
 
 | Option | Verdict |

@@ -501,3 +501,40 @@ fn credit_of_a_cancelled_hold_does_not_block_the_later_holds() {
     let expected_balance = OPENING_BALANCE - holds[1].transfer.amount.get();
     assert_eq!(get_balances(&cluster, FAULTY), (expected_balance, 0));
 }
+
+/// Declares the faulty region lost in `declaring_regions`, and lets it return. Returns whether it
+/// has then stopped, or has the other regions' checkpoints.
+fn return_after_declared_loss(declaring_regions: &[usize]) -> bool {
+    let mut cluster = Cluster::start();
+    cluster.run_with_load(1000);
+    cluster.network.isolate_region(FAULTY);
+    cluster.run_for(5000);
+    for &region in declaring_regions {
+        let (lost, justification) = (RegionId(FAULTY as u8), "case 7".into());
+        submit_action(
+            &mut cluster,
+            region,
+            AdminAction::DeclareLoss { region: lost, justification },
+        );
+    }
+    cluster.run_for(1000);
+    cluster.network.heal_links();
+    cluster.run_with_load(30_000);
+    let number = cluster.get_checkpoint_number(1);
+    cluster.run_for(30_000);
+    cluster.regions[FAULTY].view.peers[FAULTY].alarm.is_some()
+        || cluster.get_checkpoint_number(FAULTY) > number
+}
+
+#[test]
+fn region_that_returns_stops_if_all_others_have_declared_its_loss_and_continues_if_none_has() {
+    assert!(return_after_declared_loss(&[0, 1]));
+    assert!(return_after_declared_loss(&[]));
+}
+
+/// A known issue: the region has no alarm, and accepts holds that cannot end.
+#[test]
+#[should_panic(expected = "it has neither an alarm nor new checkpoints")]
+fn region_that_returns_after_a_partial_declaration_stops_or_continues() {
+    assert!(return_after_declared_loss(&[0]), "it has neither an alarm nor new checkpoints");
+}
