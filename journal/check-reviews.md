@@ -89,3 +89,33 @@ The review found 11382cc as strict: it exempts the same returns as before, and o
 
 026816a2 lets the drill's resends end as `cancelled`. The review, by reading, found it as strict. The expected ids come from the backup's state and the
 destinations' records before the restore, and not from the rebuild. Every resend must have exactly the expected reason, and all six balances are exact.
+
+## Epochs, two lost regions, old reads and the pacer
+
+This review read the code of 5c44d971..88be06d1, and ran no test and no mutation. Commit dca8893c removes 73 test names and adds 36.
+The deleted tests in `crates/consensus`, `rejoin.rs` and `resumption.rs` were judged by their names only.
+
+| Deleted tests | Verdict |
+|---|---|
+| Elections with attested or restored logs, port probes, and the expiry of a restore's clearance | The mechanisms are gone. `epoch_model.rs` and the two `epochs.rs` cover their replacement |
+| A surviving disk is preferred, a loss needs consent to one height, and a host that was given up keeps its log | As strict |
+| A host that is starting, paused, full, under repair or has an expired certificate is not overridden | **A weaker contract.** The product waited even after an attestation, and `--without` now overrides such a host. Only a stopped host tests the refusal without that option |
+| `backup_must_have_the_recorded_entry_of_the_same_cluster` | **Weaker.** `compare_log` has no unit test. No test asserts its finding for another term at the same height, or for another cluster |
+| A restore beside a log with other committed entries | **Weaker.** No test asserts the refusals `has committed blocks that the selected log ... lacks` and `logs of different clusters` |
+| `commit_index_of_a_directory_without_a_log_prevents_an_unaccepted_loss` | No replacement. If the disk counts as behind, consent is still needed, but nothing tests that the lost heights are named |
+| `running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region` | **An expected failure was deleted without a fix.** `docs/guarantees.md` states the second copy as a limit, but no test shows it, and two journal entries still name this one |
+
+| Change | Verdict |
+|---|---|
+| 1d4f1bf8, 93dc6edd: a checkpoint may have an epoch that only the survivors approved | Looser, as a readmission of two regions needs. Excusing the fork still takes a majority, which `declared_loss.rs` asserts. The unit test covers the predicate, but no test asserts that `CheckpointChain` rejects an unapproved epoch by its message |
+| 573bce26: `cancelled_resend_stops_reading_blocks` | Stricter for blocks: 0 bytes instead of under half. Reads of the id index are no longer bounded. As before, the cancellation precedes the request |
+| 573bce26: `read_floods_get_429_while_writes_and_other_banks_are_admitted` | As strict. Both pools are still filled, and a proof is still refused. One credential may now have 4,096 proofs in flight instead of 64 |
+| abbe6a78: further rounds of seeds | As strict for violations, because the same seeds run first. Weaker for coverage: a counter that becomes six times rarer can pass, and only captured output shows it |
+| 66d4b2c8: reads with `min_checkpoint` are no refusals | **Broader than needed.** It also exempts their 429 and any other 503, on one remote read in ten. No test covers the clients' count, which replaces the replicas' for all account reads |
+| 6d7d6c99: the pacer's tests | As strict. The bound of 4,000,000 is the old value, and the exact values follow the new constants. The plant model alternates as the batcher does, with the same limits |
+| 7e2570a1: a fast drain | It only adds a test, which covers the smaller decrease. That test does not cover the higher threshold or the reset of `fast_us` |
+
+`storage_faults/epochs.rs` has since gained a test for each of the two refusals, for a commit index of another term and of another cluster, and for a
+directory without a log. The expected failure about a second copy is back. A read with `min_checkpoint` is exempt only if that is the cause of its 503.
+
+011881d8 is as strict: it only adds a wait. That wait suffices, because the consensus actor stores the rejoin before it publishes its status.

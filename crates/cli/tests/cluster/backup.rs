@@ -23,6 +23,7 @@ use zledger_config::ClusterFile;
 use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
+pub use self::surviving_disks::wait_for_recorded_commit;
 use crate::credentials::create_credential;
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 

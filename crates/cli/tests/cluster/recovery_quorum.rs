@@ -6,7 +6,8 @@ use std::path::Path;
 use zledger_client::api::OutcomeStatus::Settled;
 use zledger_testbed::{ReplicaName, get_default_link_conditions};
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, run_command, wait_until};
+use crate::backup::wait_for_recorded_commit;
+use crate::support::{TIMEOUT, TestCluster, build_transfer, run_command};
 
 /// Moves the signing key of the stopped `replica` to `directory`.
 fn move_signing_key(cluster: &TestCluster, replica: &ReplicaName, directory: &Path) {
@@ -31,12 +32,9 @@ async fn six_replicas_resume_without_an_operator() {
     let transfer = build_transfer("sg:1:1", "fra:1:2", 200);
     cluster.send_transfer(&transfer).await;
     assert_eq!(cluster.wait_until_final(&transfer).await, (Settled, None));
-    let height = cluster.get_newest_status("sg").await.height;
+    // The setting applies once a replica has stored a commit index above it.
     for replica in &replicas {
-        wait_until("the replica has stored a commit index above the setting", async || {
-            cluster.get_replica_status(replica).await.is_some_and(|it| it.height > height + 2)
-        })
-        .await;
+        wait_for_recorded_commit(&cluster, replica).await;
     }
 
     cluster.kill_replicas(&replicas).await;

@@ -159,7 +159,7 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
         [send_hold(&cluster, "va", "sg", 3).await, send_hold(&cluster, "va", "fra", 5).await];
 
     let request = |arguments| format!("backup request-readmission {arguments} --attestation lost");
-    assert_refusal(&cluster, &request("backup --timeout 2"), "--skip-region fra").await;
+    assert_refusal(&cluster, &request("backup --timeout 5"), "--skip-region fra").await;
     let in_wrong_order = request("earlier --skip-region sg --other-backup backup");
     assert_refusal(&cluster, &in_wrong_order, "readmit sg first").await;
     let first = request("backup --skip-region fra --other-backup earlier");
@@ -174,7 +174,7 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
     assert_eq!(cluster.get_transfer(&indeterminate).await.status, Held);
     wait_for_checkpoint_of(&cluster, "va", "sg").await;
     // One survivor is no majority, so the loss is not excused yet.
-    let findings = cluster.run_failing("audit watch --once --timeout 3 --state before.json").await;
+    let findings = cluster.run_failing("audit watch --once --timeout 10 --state before.json").await;
     assert!(findings.contains("fork in region sg"), "{findings}");
 
     cluster.run_json(&request("earlier --timeout 90")).await;

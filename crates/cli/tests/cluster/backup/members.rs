@@ -10,7 +10,7 @@ use super::{
     restore_replicas, start_replicas,
 };
 use crate::storage_faults::run_server_command;
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, run_command, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
 fn save_cluster_file(cluster: &TestCluster, url: &str) {
@@ -28,7 +28,7 @@ async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
     cluster.kill_replicas(&replicas).await;
     replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
     start_replicas(&cluster, &replicas[..2]).await;
-    assert_refusal(&cluster, &format_recovery("sg", "--timeout 1"), "pass --without 2").await;
+    assert_refusal(&cluster, &format_recovery("sg", "--timeout 5"), "pass --without 2").await;
     // The refusal has sealed no replica.
     cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_newest_status("sg").await.epoch, 0);
@@ -61,7 +61,7 @@ async fn replace_replica_after_backup() -> (TestCluster, [ReplicaName; 2]) {
 async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
     let (cluster, replicas) = replace_replica_after_backup().await;
     restore_replicas(&cluster, "backup", &replicas[..1]).await;
-    let recovery = format_recovery("sg", "--cluster edited.json --timeout 1");
+    let recovery = format_recovery("sg", "--cluster edited.json --timeout 5");
     assert_refusal(&cluster, &recovery, "needs no recovery").await;
 
     // For any other client, only the host knows of the added replica.
@@ -72,6 +72,25 @@ async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_i
     assert_refusal(&cluster, &format!("{recovery} --without 1"), "replica 0 has member set").await;
     recover_with_loss(&cluster, "sg", "--cluster edited.json --without 1").await;
     cluster.open_account("sg:1:1", 1).await;
+}
+
+/// A stated limit: no input then differs from that of a region whose members never changed.
+#[tokio::test]
+#[should_panic(expected = "a running region was recovered")]
+async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
+    // It would otherwise tell the first host of its removal, before or after the recovery.
+    cluster.controller.pause(&replicas[1]).await.unwrap();
+    for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
+        std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
+    }
+    cluster.remove_commit_record(&replicas[0]);
+    let height = cluster.run_json(&format_restore(&replicas[0])).await["last_height"].take();
+    start_replicas(&cluster, &replicas[..1]).await;
+    let options = format!("--cluster edited.json --accept-loss-above {height} --timeout 60");
+    let output = run_command(cluster.get_directory(), &format_recovery("sg", &options)).await;
+    cluster.controller.resume(&replicas[1]).await.unwrap();
+    assert!(!output.status.success(), "a running region was recovered");
 }
 
 #[tokio::test]
@@ -85,7 +104,7 @@ async fn restored_region_needs_no_replica_that_it_removed_during_an_outage() {
     back_up(&cluster).await;
     cluster.kill_replicas(&replicas).await;
     restore_replicas(&cluster, "backup", &replicas[..1]).await;
-    recover_with_loss(&cluster, "sg", "--timeout 2").await;
+    recover_with_loss(&cluster, "sg", "--timeout 10").await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
 }
 

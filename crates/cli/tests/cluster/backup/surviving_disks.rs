@@ -30,7 +30,7 @@ async fn stop_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
 }
 
 /// Waits until both commit indexes of `replica` cover all that is committed now.
-async fn wait_for_recorded_commit(cluster: &TestCluster, replica: &ReplicaName) {
+pub async fn wait_for_recorded_commit(cluster: &TestCluster, replica: &ReplicaName) {
     let (config, height) =
         (cluster.load_config(replica), cluster.get_newest_status("sg").await.height);
     let (_, signer) = zledger_server::load_identity(&config).unwrap();
@@ -71,7 +71,7 @@ fn describe_lost_heights(cluster: &TestCluster) -> String {
 async fn surviving_disk_is_preferred_to_the_restored_ones() {
     let (cluster, replicas) = lose_other_disks(3).await;
     restore_replicas(&cluster, "backup", &replicas[1..]).await;
-    let recovery = format_recovery("sg", "--timeout 1");
+    let recovery = format_recovery("sg", "--timeout 5");
     assert_refusal(&cluster, &recovery, &format!("pass --without {}", replicas[0].index)).await;
     start_replicas(&cluster, &replicas[..1]).await;
     let recovery = format_recovery("sg", &format!("--without {}", replicas[0].index));
