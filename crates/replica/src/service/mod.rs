@@ -5,6 +5,7 @@
 
 mod activity;
 mod admin;
+mod admission;
 mod audit;
 mod backup;
 mod cancellations;

@@ -13,11 +13,7 @@ use futures_channel::oneshot;
 use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
-use zledger_types::view::ChannelView;
-use zledger_types::{
-    AdminAction, BankId, CredentialId, LATEST_HEIGHT, Position, Precondition, RegionId, Request,
-    Signer,
-};
+use zledger_types::{BankId, CredentialId, LATEST_HEIGHT, Position, Precondition, Request, Signer};
 
 use super::Service;
 use super::write_monitor::WriteTimer;
@@ -97,7 +93,20 @@ impl<P: Ports> Service<P> {
             let latency_us = self.ports.now().monotonic_us - start_us;
             self.context.write_latencies_us.lock().push(latency_us);
         }
-        let result = result.map_err(|error| match error {
+        let result = result.map_err(|error| self.qualify_error(error, &records, &requests));
+        timer.finish(result.as_ref().err());
+        result
+    }
+
+    /// Replaces an `error` that denies any effect with an unknown outcome, if the log may have a
+    /// record of `requests`.
+    fn qualify_error(
+        &self,
+        error: ServiceError,
+        records: &Records,
+        requests: &[Request],
+    ) -> ServiceError {
+        match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
@@ -113,14 +122,12 @@ impl<P: Ports> Service<P> {
             ServiceError::Unavailable(cause) if records.has_earlier => {
                 ServiceError::UnknownOutcome(format!("an earlier request has this id, and {cause}"))
             }
-            ServiceError::Unavailable(cause) if self.may_be_leaderless_resend(&requests) => {
+            ServiceError::Unavailable(cause) if self.may_be_leaderless_resend(requests) => {
                 let message = format!("an earlier request may have this id, and {cause}");
                 ServiceError::UnknownOutcome(message)
             }
             error => error,
-        });
-        timer.finish(result.as_ref().err());
-        result
+        }
     }
 
     /// Returns whether the replica has no leader, and its log may have a key of `requests`. A
@@ -168,10 +175,7 @@ impl<P: Ports> Service<P> {
             }
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
-            let admission = (self.check_own_history(&submission.requests))
-                .and_then(|()| self.check_approval(&submission.requests))
-                .and_then(|()| self.check_disk_limit(&submission.requests))
-                .and_then(|()| self.check_channels(bank, &submission.requests));
+            let admission = self.check_admission(bank, &submission.requests);
             // An older lookup can have missed a resend, or the end of the refusal's cause.
             if admission.is_err() && !std::mem::replace(&mut is_lookup_current, true) {
                 self.read_state(deadline_us, |_| ()).await?;
@@ -251,80 +255,6 @@ impl<P: Ports> Service<P> {
         let cause =
             "payments with the same ids, or a debit scope, may have been recorded meanwhile";
         is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
-    }
-
-    /// Refuses all but an operator's commands once the region is known to have lost or forked its
-    /// history, because money that it has forgotten to debit could be spent again. An operator can
-    /// freeze accounts, and then accept that risk, but not ahead of the alarm.
-    fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_command = |request: &Request| match request.get_operation() {
-            Request::ChangeAccount(change) => change.is_by_operator,
-            request => matches!(request, Request::Administer(_)),
-        };
-        let is_resumption =
-            Request::find_sole_action(requests) == Some(&AdminAction::ResumeLocalWrites);
-        match self.context.get_history_alarm_kind() {
-            None if is_resumption => Err(ServiceError::Unsupported(
-                "the region has no alarm about its own history, and so accepts writes".to_owned(),
-            )),
-            Some(_) if self.get_administration().has_resumed_local_writes => Ok(()),
-            Some(kind) if !requests.iter().all(is_command) => Err(ServiceError::Stopped(format!(
-                "the region accepts no write, because it has a {} alarm about its own history",
-                kind.as_str()
-            ))),
-            _ => Ok(()),
-        }
-    }
-
-    /// Refuses new cross-region transfers, which oblige later writes, while disk space is low.
-    fn check_disk_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_cross_region = |request: &Request| {
-            matches!(request, Request::Transfer(transfer)
-                if transfer.credit_account.region() != self.context.region())
-        };
-        if self.context.health.is_low_on_space() && requests.iter().any(is_cross_region) {
-            let limit = self.context.settings.min_available_bytes;
-            return Err(ServiceError::Overloaded(format!(
-                "the replica's free disk space is below min_available_bytes, {limit}"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Refuses new transfers to a region whose channel is stopped, so that the hold could never
-    /// end, and those beyond the bank's share of its outbox. Local transfers are unaffected.
-    fn check_channels(&self, bank: BankId, requests: &[Request]) -> Result<(), ServiceError> {
-        let (context, view) = (&self.context, self.context.history.get_view());
-        let get_name = |region: RegionId| context.genesis.get_region_name(region);
-        for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
-            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(transfer) if transfer.credit_account.region() == region);
-            let new_count = requests.iter().filter(is_for_region).count() as u64;
-            if new_count == 0 {
-                continue;
-            }
-            let get_alarm = |region: RegionId| view.peers[region.index()].alarm.as_ref();
-            if let Some(alarm) = get_alarm(region).or(get_alarm(context.region())) {
-                return Err(ServiceError::Stopped(format!(
-                    "the channel to {} is stopped by an alarm about {}",
-                    get_name(region),
-                    get_name(alarm.region)
-                )));
-            }
-            let limit = context.get_link_settings(&view).max_buffered_count;
-            if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
-                let cause = match ChannelView::default().can_buffer(bank, new_count, limit) {
-                    true => "has used".to_owned(),
-                    false => format!("must split this batch: its {new_count} new transfers exceed"),
-                };
-                return Err(ServiceError::Overloaded(format!(
-                    "bank {} {cause} its share of the outbox for {}, whose max_buffered_count is \
-                     {limit} transfers",
-                    bank.0,
-                    get_name(region)
-                )));
-            }
-        }
-        Ok(())
     }
 }
 
