@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use zledger_mirror::MirrorReader;
@@ -10,11 +10,13 @@ use zledger_types::view::RegionView;
 use zledger_types::{AlarmKind, Genesis, LinkSettings, Membership, Now, RegionId, Signer};
 
 use crate::archive::Archive;
+use crate::background_work::BackgroundWork;
 use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
+use crate::participation::Participation;
 use crate::peer_versions::PeerVersions;
 use crate::plan_check::PlanQueue;
 use crate::published::{
@@ -30,11 +32,6 @@ pub(crate) struct Context {
     /// The replica's identity. What it signs with depends on the height, and is in `keys`.
     pub signer: Arc<Signer>,
     pub keys: SigningKeys,
-    /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own
-    /// state names none.
-    pub heard_replicas: Mutex<BTreeSet<u8>>,
-    /// The last of those that sent a leader's message.
-    pub heard_leader: Mutex<Option<u8>>,
     /// Whether another replica has shown a member set that removes this one.
     pub is_removed: AtomicBool,
     pub peer_versions: PeerVersions,
@@ -42,14 +39,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub incarnation: u64,
     pub health: Arc<Health>,
-    /// Whether the replica takes no part in its region. Its history is then empty.
-    pub is_suspended: bool,
-    pub suspension_reason: Mutex<Option<String>>,
-    /// The stored commit index, if the suspension is for a repair of the log.
-    pub repair_commit_index: Option<u64>,
-    /// Whether the consensus actor ignores consensus, because the replica may be about to install a
-    /// snapshot.
-    pub is_awaiting_offer: AtomicBool,
+    pub participation: Participation,
     /// The end of the log at the start.
     pub recovered_height: u64,
     pub history: History,
@@ -73,15 +63,7 @@ pub(crate) struct Context {
     /// The latencies of the small writes that this replica served while it led, until the pacer
     /// takes them.
     pub write_latencies_us: Mutex<Vec<u64>>,
-    /// About how many accounts the latest delta snapshot has.
-    pub delta_row_count: AtomicU64,
-    /// The sum, over the signing points of this process, of the accounts that changed.
-    pub account_change_count: AtomicU64,
-    pub is_writing_snapshot: AtomicBool,
-    /// It holds until a step of maintenance has found no work.
-    pub is_maintaining_index: AtomicBool,
-    /// The share of its budget that the mirror may use for large merges. It is low after a drain.
-    pub mirror_merge_percent: AtomicU64,
+    pub background_work: BackgroundWork,
 }
 
 impl Context {
@@ -109,16 +91,11 @@ impl Context {
 
     /// Returns the other replicas, as far as a suspended one knows them.
     pub fn list_known_peers(&self) -> BTreeSet<u8> {
-        let mut peers = self.heard_replicas.lock().clone();
+        let mut peers = self.participation.list_heard_replicas();
         peers.extend(self.peer_versions.list_replicas());
         peers.extend(0..self.replica_count().max(self.replica()));
         peers.remove(&self.replica());
         peers
-    }
-
-    /// Returns whether the consensus actor drops the messages of other nodes.
-    pub fn is_ignoring_peers(&self) -> bool {
-        self.is_suspended || self.is_awaiting_offer.load(Ordering::Relaxed)
     }
 
     /// Returns the height of the last block that is both executed and durable.

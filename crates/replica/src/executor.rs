@@ -233,7 +233,10 @@ impl Executor {
     ) {
         let root = signing_point.head.blocks.root;
         let change_count = signing_point.changes.accounts.len() as u64;
-        self.context.account_change_count.fetch_add(change_count, Ordering::Relaxed);
+        self.context
+            .background_work
+            .account_change_count
+            .fetch_add(change_count, Ordering::Relaxed);
         ports.send(GatewayInput::Head(Box::new(signing_point.head), view.clone(), term));
         ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), root, view.clone()));
         for since_height in self.scan_requests.drain(..) {
@@ -248,12 +251,12 @@ impl Executor {
     }
 
     fn capture_snapshot_if_due(&mut self, view: &RegionView, term: u64, ports: &impl Ports) {
-        let Context { health, history, is_writing_snapshot, .. } = &*self.context;
+        let Context { health, history, background_work, .. } = &*self.context;
         let mut urgency = self.schedule.get_urgency(self.get_snapshot_conditions(view));
         // A snapshot needs its space before the previous one is removed.
         if (urgency == Urgency::Due || health.needs_snapshot.load(Ordering::Relaxed))
             && !health.is_low_on_space()
-            && !is_writing_snapshot.swap(true, Ordering::Relaxed)
+            && !background_work.is_writing_snapshot.swap(true, Ordering::Relaxed)
         {
             self.schedule.record_snapshot();
             urgency = Urgency::NotDue;
@@ -270,7 +273,7 @@ impl Executor {
         Conditions {
             interval: self.context.settings.snapshot_interval,
             account_count: self.ledger.account_count() as u64,
-            delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
+            delta_row_count: self.context.background_work.delta_row_count.load(Ordering::Relaxed),
             bytes_per_second: self.context.settings.background_bytes_per_second,
             rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
             // A snapshot that waits for the comparison or the flushes would make them urgent.

@@ -188,7 +188,7 @@ impl Maintenance {
             || self.pause_end_us.is_some()
             || self.snapshot.is_some()
             || self.roots.is_busy();
-        self.context.is_maintaining_index.store(is_busy, Ordering::Relaxed);
+        self.context.background_work.is_maintaining_index.store(is_busy, Ordering::Relaxed);
         Ok(cost + root_cost)
     }
 
@@ -223,7 +223,7 @@ impl Maintenance {
         let is_idle = self.context.executor.get().is_idle;
         self.pause_end_us = self.ramp.get_pause_end_us(now_us).filter(|_| !is_idle);
         let percent = if is_idle { 100 } else { self.ramp.get_percent(now_us, Priority::High) };
-        self.context.mirror_merge_percent.store(percent, Ordering::Relaxed);
+        self.context.background_work.mirror_merge_percent.store(percent, Ordering::Relaxed);
         self.is_deferring = is_draining || self.pause_end_us.is_some();
         // The releases that cannot read such pages refuse the directory from this version on.
         if view.administration.protocol_version >= ProtocolVersion::V3 {
@@ -283,7 +283,7 @@ impl Maintenance {
             self.first_needed_channel_batches =
                 snapshot.first_unresolved_channel_batches().to_vec();
             self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
-            self.context.is_writing_snapshot.store(false, Ordering::Relaxed);
+            self.context.background_work.is_writing_snapshot.store(false, Ordering::Relaxed);
         }
         Ok(byte_count)
     }

@@ -82,7 +82,8 @@ impl Actor for MirrorActor {
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let now = ports.now();
         let bytes_per_second = self.context.get_background_bytes_per_second();
-        let merge_percent = self.context.mirror_merge_percent.load(Ordering::Relaxed);
+        let merge_percent =
+            self.context.background_work.mirror_merge_percent.load(Ordering::Relaxed);
         self.mirror.set_write_rate(bytes_per_second);
         self.mirror.set_large_merge_rate(bytes_per_second * merge_percent / 100);
         for output in self.mirror.poll_output(now)? {

@@ -190,7 +190,9 @@ impl RepairActor {
         let (health, now_us) = (&context.health, ports.now().monotonic_us);
         let (gap, has_read_error) = match &mut self.repair {
             // A quarantined replica has no commit index, and gives up nothing.
-            None if health.is_identity_unreadable() && context.repair_commit_index.is_some() => {
+            None if health.is_identity_unreadable()
+                && context.participation.repair_commit_index.is_some() =>
+            {
                 (Gap::create_unknown_end(0), true)
             }
             None => return Ok(None),
@@ -214,7 +216,7 @@ impl RepairActor {
         if self.gap.as_ref() != Some(&gap) {
             let timeout_ms = context.settings.election_timeout_ms;
             self.read_wait = has_read_error.then(|| ReadWait::new(now_us, timeout_ms));
-            *context.suspension_reason.lock() = Some(self.describe_wait(&gap));
+            context.participation.set_suspension_reason(self.describe_wait(&gap));
             self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {
             self.peer = self.peer.wrapping_add(1);
@@ -281,7 +283,7 @@ impl RepairActor {
             is_recovered_without_leader,
             voters,
         } = reply;
-        let own_commit_index = context.repair_commit_index.unwrap_or(0);
+        let own_commit_index = context.participation.repair_commit_index.unwrap_or(0);
         // A region that has lost history continues in later terms, and lacks entries that are
         // committed here. Its logs must neither fill nor shorten this one.
         let is_next_committed = gap.indexes.end <= own_commit_index;

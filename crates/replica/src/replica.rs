@@ -10,6 +10,7 @@ use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
 use zledger_types::{Genesis, MemberSet, Now, Signer};
 
+use crate::background_work::BackgroundWork;
 use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::context::Context;
@@ -17,6 +18,7 @@ use crate::history::History;
 use crate::installation::Probe;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
+use crate::participation::Participation;
 use crate::peer_copy::PeerCopy;
 use crate::peer_versions::PeerVersions;
 use crate::published::{ExecutorStatus, MirrorStatus, NodeStatus, Published};
@@ -132,10 +134,11 @@ impl<P: Ports> Replica<P> {
             next_head_request_us: 0.into(),
             incarnation,
             health: health.clone(),
-            is_suspended: suspension_reason.is_some(),
-            repair_commit_index,
-            suspension_reason: Mutex::new(suspension_reason),
-            is_awaiting_offer: matches!(peer_copy, Some(PeerCopy::Probe(_))).into(),
+            participation: Participation::new(
+                suspension_reason,
+                repair_commit_index,
+                matches!(peer_copy, Some(PeerCopy::Probe(_))),
+            ),
             recovered_height: log.get_last_index(),
             limiter: Arc::new(Limiter::new(&ledger)),
             history: History::new(
@@ -151,8 +154,6 @@ impl<P: Ports> Replica<P> {
             reads: ReadQueues::default(),
             genesis,
             keys: SigningKeys::new(signer.clone()),
-            heard_replicas: Mutex::default(),
-            heard_leader: Mutex::default(),
             cluster_id,
             is_removed: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
@@ -160,11 +161,7 @@ impl<P: Ports> Replica<P> {
             settings,
             mirror: mirror_reader,
             write_latencies_us: Mutex::default(),
-            delta_row_count: 0.into(),
-            account_change_count: 0.into(),
-            is_writing_snapshot: false.into(),
-            is_maintaining_index: true.into(),
-            mirror_merge_percent: 100.into(),
+            background_work: BackgroundWork::default(),
         });
         state_root.inspect(|root| context.history.raise_state_root(root));
         Ok(Self {

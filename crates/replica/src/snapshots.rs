@@ -85,9 +85,11 @@ impl PendingSnapshot {
             true => (0, height, 0),
             false => (stored_base_height, stored_base_height, changed_count),
         };
-        context.delta_row_count.store(delta_row_count, Ordering::Relaxed);
-        let (account_count, change_count) =
-            (state.account_count(), context.account_change_count.load(Ordering::Relaxed));
+        context.background_work.delta_row_count.store(delta_row_count, Ordering::Relaxed);
+        let (account_count, change_count) = (
+            state.account_count(),
+            context.background_work.account_change_count.load(Ordering::Relaxed),
+        );
         let chunks = ChunkQueue::new(state.into_encoder(since_height), account_count, change_count);
         let mut writer = SnapshotWriter::create_delta(disk, height, since_height)?;
         writer.write_chunk(&position.layout.encode_chunk())?;
@@ -109,8 +111,9 @@ impl PendingSnapshot {
     pub fn write_chunks(&mut self, context: &Context) -> io::Result<u64> {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES
-            && let Some(chunk) =
-                self.chunks.pop_chunk(context.account_change_count.load(Ordering::Relaxed))
+            && let Some(chunk) = self
+                .chunks
+                .pop_chunk(context.background_work.account_change_count.load(Ordering::Relaxed))
         {
             self.writer.write_chunk(&chunk)?;
             byte_count += chunk.len() as u64;

@@ -42,7 +42,7 @@ impl ArchiverActor {
         ports: &impl Ports,
     ) {
         let now_us = ports.now().monotonic_us;
-        if context.archive.conditions.is_empty() || context.is_suspended {
+        if context.archive.conditions.is_empty() || context.participation.is_suspended() {
             return;
         }
         let mut slot = self.slot.lock();

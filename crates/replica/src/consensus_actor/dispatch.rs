@@ -1,5 +1,6 @@
 //! From the log to the executor: committed blocks, and the queries that wait for them.
 
+use std::collections::VecDeque;
 use std::io;
 
 use zledger_consensus::{Entry, Status};
@@ -13,6 +14,36 @@ const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
 /// The share of that window that an entry takes besides its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
+/// Bounds the payload in the executor's queue.
+#[derive(Default)]
+pub(super) struct ExecutionWindow {
+    /// The last height and the size of each dispatch that is not yet executed.
+    dispatches: VecDeque<(u64, u64)>,
+    used_bytes: u64,
+}
+
+impl ExecutionWindow {
+    fn get_free_bytes(&self) -> u64 {
+        MAX_UNEXECUTED_BYTES.saturating_sub(self.used_bytes)
+    }
+
+    fn record_entries(&mut self, entries: &[Entry]) {
+        let Some(last) = entries.last() else { return };
+        let byte_count =
+            entries.iter().map(|entry| entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES).sum();
+        self.dispatches.push_back((last.index, byte_count));
+        self.used_bytes += byte_count;
+    }
+
+    fn release_executed(&mut self, executed_height: u64) {
+        while let Some((_, byte_count)) =
+            self.dispatches.pop_front_if(|(height, _)| *height <= executed_height)
+        {
+            self.used_bytes -= byte_count;
+        }
+    }
+}
+
 impl ConsensusActor {
     /// Passes committed blocks to the executor, followed by the queries that waited for them.
     pub(super) fn dispatch_committed(
@@ -20,13 +51,8 @@ impl ConsensusActor {
         status: Status,
         ports: &impl Ports,
     ) -> io::Result<()> {
-        let executed_height = self.context.history.get_height();
-        while let Some((_, byte_count)) =
-            self.unexecuted.pop_front_if(|(height, _)| *height <= executed_height)
-        {
-            self.unexecuted_bytes -= byte_count;
-        }
-        let mut entries = match MAX_UNEXECUTED_BYTES.saturating_sub(self.unexecuted_bytes) {
+        self.execution_window.release_executed(self.context.history.get_height());
+        let mut entries = match self.execution_window.get_free_bytes() {
             0 => Vec::new(),
             window => self.consensus.take_committed(window.min(MAX_UNEXECUTED_BYTES / 4))?,
         };
@@ -52,12 +78,9 @@ impl ConsensusActor {
         self.track_resumption(&entries);
         self.losses.record_entries(&entries);
         self.fence.record_entries(&entries);
+        self.execution_window.record_entries(&entries);
         if let Some(last) = entries.last() {
             self.dispatched_height = last.index;
-            let byte_count =
-                entries.iter().map(|entry| entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES).sum();
-            self.unexecuted.push_back((last.index, byte_count));
-            self.unexecuted_bytes += byte_count;
         }
         let height = self.get_answerable_height();
         let queries: Vec<_> =

@@ -2,7 +2,6 @@
 //! later joining of the replicas that took no part.
 
 use std::io;
-use std::sync::atomic::Ordering;
 
 use zledger_consensus::{
     DiskOrigin, Entry, LogReport, MAX_EPOCH_NUMBER, get_epoch_number, has_epoch_boundary,
@@ -57,7 +56,7 @@ impl ConsensusActor {
         let (context, log) = (self.context.clone(), self.consensus.get_log_report());
         match step {
             RecoveryStep::Report { .. } => {}
-            _ if context.is_suspended => {
+            _ if context.participation.is_suspended() => {
                 return Ok(Err("the replica takes no part in its region".to_owned()));
             }
             RecoveryStep::Seal(id) if log.epoch.can_seal(id, log.term) => {
@@ -83,7 +82,7 @@ impl ConsensusActor {
                 self.consensus.start_epoch(start);
                 self.epoch_state = EpochState::new(start.id, self.epoch_state.last_term);
                 self.disk.has_stored_proof = false;
-                context.is_awaiting_offer.store(false, Ordering::Relaxed);
+                context.participation.end_offer_wait();
             }
             RecoveryStep::Start(_) => {
                 return Ok(Err("this process is not sealed for that epoch".to_owned()));

@@ -31,7 +31,6 @@ mod repeat_filter;
 mod resumption;
 mod signing_point_timer;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -102,9 +101,7 @@ pub struct ConsensusActor {
     is_identification_pending: bool,
     /// The payload size of the last block that this replica proposed.
     proposed_bytes: usize,
-    /// The last height and the payload size of each dispatch that is not yet executed.
-    unexecuted: VecDeque<(u64, u64)>,
-    unexecuted_bytes: u64,
+    execution_window: dispatch::ExecutionWindow,
     next_tick_us: u64,
     next_expiry_us: u64,
     /// Since when this replica has known no leader.
@@ -145,8 +142,7 @@ impl ConsensusActor {
             reads: Reads::default(),
             is_identification_pending: false,
             proposed_bytes: 0,
-            unexecuted: VecDeque::new(),
-            unexecuted_bytes: 0,
+            execution_window: dispatch::ExecutionWindow::default(),
             next_tick_us: 0,
             next_expiry_us: 0,
             leaderless_since_us: None,
@@ -338,20 +334,23 @@ impl Actor for ConsensusActor {
             ConsensusInput::Message(_, ConsensusActorMessage::Epoch(record)) => {
                 self.join_epoch(*record)?;
             }
-            ConsensusInput::Message(from, message) if self.context.is_ignoring_peers() => {
-                self.context.heard_replicas.lock().insert(from);
-                if let ConsensusActorMessage::Consensus(message)
-                | ConsensusActorMessage::ClusterConsensus(_, message) = &message
-                    && message.is_from_leader()
-                {
-                    *self.context.heard_leader.lock() = Some(from);
-                }
+            ConsensusInput::Message(from, message)
+                if self.context.participation.is_ignoring_peers() =>
+            {
+                let is_from_leader = match &message {
+                    ConsensusActorMessage::Consensus(message)
+                    | ConsensusActorMessage::ClusterConsensus(_, message) => {
+                        message.is_from_leader()
+                    }
+                    _ => false,
+                };
+                self.context.participation.record_ignored_message(from, is_from_leader);
                 // A gap that the candidate cannot fill needs a leader, whose election would
                 // otherwise wait for this voter.
                 if let ConsensusActorMessage::Consensus(message)
                 | ConsensusActorMessage::ClusterConsensus(_, message) = message
                     && self.context.call_actor.get().peers_lacking_gap.contains(&from)
-                    && let Some(index) = self.context.repair_commit_index
+                    && let Some(index) = self.context.participation.repair_commit_index
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {
                     let cluster_id = &self.context.cluster_id;
@@ -373,7 +372,7 @@ impl Actor for ConsensusActor {
                 self.consensus.set_connected(replica, is_listening);
             }
             // Dropping a reply fails the client's request.
-            _ if self.context.is_suspended => {}
+            _ if self.context.participation.is_suspended() => {}
             ConsensusInput::Membership(input) => self.handle_membership_input(input, ports.now()),
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
             ConsensusInput::Disconnected(replica) => {
@@ -421,7 +420,7 @@ impl Actor for ConsensusActor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        if self.context.is_suspended {
+        if self.context.participation.is_suspended() {
             return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
         }
         let now = ports.now();

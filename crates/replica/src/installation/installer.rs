@@ -137,7 +137,7 @@ impl Installer {
                     .unwrap_or_default()
             }
         };
-        *context.suspension_reason.lock() = Some(format!("{WAIT_REASON}: {wait}"));
+        context.participation.set_suspension_reason(format!("{WAIT_REASON}: {wait}"));
         Ok(now_us + if has_more_work { 0 } else { POLL_INTERVAL_US })
     }
 

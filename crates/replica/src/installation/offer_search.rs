@@ -28,7 +28,7 @@ pub(super) struct OfferSearch {
 impl OfferSearch {
     /// Returns whether the replica knows any peer to ask.
     pub fn send_requests(&mut self, context: &Context, ports: &impl Ports) -> bool {
-        let mut peers = context.heard_replicas.lock().clone();
+        let mut peers = context.participation.list_heard_replicas();
         peers.extend(context.get_leader());
         let now_us = ports.now().monotonic_us;
         if now_us >= self.next_request_us && !peers.is_empty() {

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use zledger_consensus::RecoveryState;
 use zledger_storage::Disk;
@@ -91,7 +90,7 @@ impl Probe {
         let can_answer = |leader| {
             context.peer_versions.get_version(leader).is_none_or(|it| it >= ProtocolVersion::V4)
         };
-        let wait_us = match context.heard_leader.lock().is_some_and(can_answer) {
+        let wait_us = match context.participation.get_heard_leader().is_some_and(can_answer) {
             true => RESPONSE_TIMEOUT_US,
             false => LEADER_TIMEOUT_US,
         };
@@ -100,7 +99,7 @@ impl Probe {
             now_us >= timeout_us.min(started_at_us + MAX_WAIT_US)
         });
         if self.is_finished || has_timed_out {
-            context.is_awaiting_offer.store(false, Ordering::Relaxed);
+            context.participation.end_offer_wait();
         }
     }
 }

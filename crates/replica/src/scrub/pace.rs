@@ -38,7 +38,7 @@ impl ScrubPace {
         let (settings, required_rate) = (&context.settings, get_required_rate(context));
         let bytes_per_second = match settings.scrub_bytes_per_second {
             0 => 0,
-            _ if context.is_suspended => 0,
+            _ if context.participation.is_suspended() => 0,
             _ if has_other_work => required_rate,
             configured_rate => required_rate.max(configured_rate),
         };

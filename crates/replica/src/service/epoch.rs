@@ -88,7 +88,7 @@ impl<P: Ports> Service<P> {
         Ok(ReplicaReport {
             address: (context.region(), context.replica()),
             log,
-            suspension: context.suspension_reason.lock().clone().filter(|_| context.is_suspended),
+            suspension: context.participation.get_suspension_reason(),
             has_leader: context.get_leader().is_some(),
             creation_time_ms,
             first_block_time_ms,

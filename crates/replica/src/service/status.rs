@@ -50,7 +50,6 @@ impl<P: Ports> Service<P> {
             _ => execution_age_ms.max(get_age_ms(head.time_ms)),
         };
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
-        let flags = [&context.is_writing_snapshot, &context.is_maintaining_index];
         ReplicaStatus {
             region: context.region(),
             replica: context.replica(),
@@ -66,7 +65,7 @@ impl<P: Ports> Service<P> {
             waiting_for: self.get_wait_reason(),
             has_background_work: context.executor.get().is_snapshot_postponed
                 || context.mirror_actor.get().is_updating
-                || flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+                || context.background_work.is_pending(),
             pacer_rate: (context.get_leader() == Some(context.replica()))
                 .then(|| context.consensus_actor.get().pacer_rate),
             checkpoint: view.global.get_checkpoint_number(),
@@ -141,8 +140,8 @@ impl<P: Ports> Service<P> {
         if let Err(error) = self.context.health.check_running() {
             return Some(format!("its recovery from a failure ({error})"));
         }
-        if self.context.is_suspended {
-            return self.context.suspension_reason.lock().clone();
+        if let Some(reason) = self.context.participation.get_suspension_reason() {
+            return Some(reason);
         }
         let consensus = self.context.consensus_actor.get().consensus;
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());

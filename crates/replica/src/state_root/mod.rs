@@ -172,7 +172,7 @@ impl StateRootActor {
     ) -> io::Result<u64> {
         let source_cost = self.source.run_step(&mut self.captures, context, ports)?;
         let version = context.history.get_view().administration.protocol_version;
-        if context.is_suspended || version < ProtocolVersion::V4 {
+        if context.participation.is_suspended() || version < ProtocolVersion::V4 {
             return Ok(source_cost);
         }
         let page_count = self.captures.back_mut().map_or(0, Capture::hash_accounts);
