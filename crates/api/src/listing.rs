@@ -89,10 +89,10 @@ pub struct AuditRecord {
     /// bank sees only its own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub credential: Option<String>,
-    /// The one account that the request changes.
+    /// The one account that the request changes, or that an approval names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub account: Option<AccountId>,
-    /// The amount of an issuance or redemption, or the sum of a bulk issuance.
+    /// The amount of an issuance or redemption, or the sum of a bulk issuance, also in an approval.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amount: Option<Amount>,
     /// The currency of `amount`.
@@ -104,7 +104,7 @@ pub struct AuditRecord {
     /// The credits of a bulk issuance. A listing has only those to the `account` that it selects.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub items: Vec<BulkIssuanceItem>,
-    /// The action of a command.
+    /// The action of a command, or the one that `approve_threshold` approves.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub command: Option<AdminAction>,
     /// Signed evidence of the event, in base64. Only a read by id has it.
