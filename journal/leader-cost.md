@@ -160,3 +160,12 @@ The 35,000 calls/s of the run with 967 rounds/s:
 
 So 8 calls need fewer than about 350 rounds/s, and 4 need batched submission of system calls. A faster disk or network
 makes more rounds, and so a worse figure for a better latency.
+
+## The sizing guide
+
+The deployment guide's table takes its cores from the runs above, and its disk from 100 bytes per transfer. The host sizes are recommendations with about four times the leader's
+cores, and room for the page cache; 30,000 a second was never run on separate hosts. The links were measured for 18 s at the relay of 3 x 1 replicas with 2 million accounts each and the
+reference's skew: 2.7 Mbit/s at 3,000 transfers a second, and 6.3 at 30,000 in batches of 30. Uniform accounts would send more to the mirrors, which was not measured.
+
+No default needed a change. At 30,000 a second the busiest of the reference's 14 banks is estimated at 9,600, and `bench` raises only `peak_writes_per_second`, to open its accounts faster.
+A link buffers 2,250 holds a second, and 14 banks may use 14/15 of the outbox's 100 million.
