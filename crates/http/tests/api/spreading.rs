@@ -10,8 +10,9 @@ use zledger_client::{
 
 use crate::support::{Cluster, build_transfer};
 
-/// Above the burst that the preferred replica gets.
-const READ_COUNT: usize = 200;
+/// Above the burst of 50 that the preferred replica gets. A third are lookups, of which a credential
+/// may have 64 in flight.
+const READ_COUNT: usize = 150;
 
 /// Reads the transfer `id` and a missing one concurrently, and returns each replica's read count.
 async fn read_concurrently(cluster: &Cluster, client: &Client, id: Uuid) -> [usize; 3] {
