@@ -175,6 +175,9 @@ On 4ab00ff6, 19 of these 7,500 seeds failed, all in liveness checks. Eighteen in
 
 The other, seed 14006930, required the [expiry of a hold with an undecidable deadline](ledger-time.md#holds-that-did-not-expire).
 
+Seed 15301001 was the only failure in 15300000..15301500 with those fixes. Two hosts joined an epoch while a power loss was pending on their disks.
+The simulator handled the fault first, and did not note the join. Its operator then never accepted the possible loss that the command rightly demanded.
+
 ## The phases after the liveness phase
 
 A third of the seeds

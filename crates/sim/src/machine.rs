@@ -274,6 +274,10 @@ impl World {
         let recovery =
             machine.process.as_ref().map(|process| process.replica.health.record_failure(error));
         self.check_warnings(address)?;
+        // The disk has the new epoch, even if a pending fault now ends the process.
+        let restart_counter = classify_restart(error, recovery);
+        self.machines[address].is_joining_epoch |= restart_counter == Some(Counter::EpochJoined);
+        let machine = &self.machines[address];
         match machine.disk_fault {
             Some(Fault::FailAfter(_)) => {
                 self.interrupt_procedure(address);
@@ -281,10 +285,7 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
-            None if let Some(counter) = classify_restart(error, recovery) => {
-                self.coverage.count(counter);
-                self.machines[address].is_joining_epoch |= counter == Counter::EpochJoined;
-            }
+            None if let Some(counter) = restart_counter => self.coverage.count(counter),
             None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);
                 let term = machine.process.as_ref().map(|it| it.replica.service.get_status().term);

@@ -1,6 +1,7 @@
 //! A disk that is lost after a recovery, before the other replicas have caught up.
 
 use zledger_consensus::{DiskOrigin, RecoveryState};
+use zledger_storage::Fault;
 use zledger_types::RegionId;
 
 use super::run_script;
@@ -13,7 +14,8 @@ use crate::world::World;
 
 const REGION: RegionId = RegionId(0);
 
-fn cut_power_twice(world: &mut World) -> Verdict {
+/// With `is_join_interrupted`, the hosts that missed the first epoch crash again as they join it.
+fn cut_power_twice(world: &mut World, is_join_interrupted: bool) -> Verdict {
     world.run_until(world.scenario.safety_end_us)?;
     world.run_recovery()?;
     let voters = world.list_voters(REGION);
@@ -40,6 +42,9 @@ fn cut_power_twice(world: &mut World) -> Verdict {
         world.machines[address].is_retired = false;
         world.schedule_restart(address);
     }
+    for &address in absent.iter().filter(|_| is_join_interrupted) {
+        world.machines[address].set_disk_fault(Some(Fault::FailAfter(1_000_000)));
+    }
     let wiped = &mut world.machines[present[0]];
     wiped.format_disk(DiskOrigin::Replaced, [0; 16]);
     wiped.recovery_state = RecoveryState::DataLost;
@@ -57,7 +62,9 @@ fn cut_power_twice(world: &mut World) -> Verdict {
 fn second_recovery_beside_hosts_that_missed_the_first_loses_nothing() {
     for (seed, size) in [(0, (1, 3)), (0, (3, 3)), (2, (2, 5))] {
         let options = Options { size: Some(size), outage_hours: Some(0), ..Options::default() };
-        run_script(seed, options, cut_power_twice);
+        for is_join_interrupted in [false, true] {
+            run_script(seed, options.clone(), |world| cut_power_twice(world, is_join_interrupted));
+        }
     }
 }
 
