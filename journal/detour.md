@@ -72,7 +72,9 @@ now keeps a slow detour, and is flushed over it by the same rule.
 third region in a signed envelope. It now takes only the session. At first it was still routed where the
 detour was turned off, so that such proofs kept working in an outage. That showed a payment to the third
 region exactly where an operator had forbidden it, so those proofs now wait. The simulator found the same
-loss of proofs beside a region of 0.1.0, so the event is routed until protocol version 2 is active.
+loss of proofs beside a region of 0.1.0, so the event was routed until the activation that adds detours.
+That left every upgraded ledger with the disclosure by default, to keep a proof that no release had promised during an outage. It is now never routed,
+and nor are the payments in the answer to an ISO 20022 lookup. A leader of 0.3 still routes its events.
 
 **The simulator rarely reached a detour.** Its cuts were shorter than the start of one: 300 seeds had 38.
 With a fault that cuts a link for 10 s more, they have 78.
@@ -100,8 +102,7 @@ In the first two rows, local p99 was 240 to 430 ms, and the detour was at times 
 
 - **Frames need version 4.** A leader of 0.3 ends its session at an unknown datagram, so a session of version 3 carries none.
   A region takes no detour until it has activated version 4, which reverses the table above: a leader of 0.3 that inherited the
-  continuous flush would never complete it, and so never flush a slow link again. Until then, a confidential call without a
-  session is routed as before.
+  continuous flush would never complete it, and so never flush a slow link again.
 - **Long attempts and the backoff** (`bug-220`, `bug-251`) apply to the direct link only. Attempts through a relay are short
   and are not counted as arrivals, or a working detour would slow the dialling that ends it. A detour whose round trip
   exceeds 3 s therefore does not connect, and such a detour is not usable in any case.

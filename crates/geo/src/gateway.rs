@@ -307,21 +307,17 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Like [`Self::send_routed`], for a payload that a third region must not read. It takes the
-    /// session with `to`, which may be a detour, or is dropped. It is routed like any other only
-    /// until both ends have activated protocol version 4, which adds detours, and unless this end has
-    /// turned them off.
+    /// session with `to`, which may be a detour, or is dropped.
     pub fn send_confidential(
         &mut self,
         to: RegionId,
         priority_class: PriorityClass,
         payload: Bytes,
     ) {
-        let may_be_routed = self.is_link_before_version_4(to)
-            && self.view.administration.is_detour_allowed(to, &self.disabled_detours);
-        let uses_session = |peer: &Peer| peer.has_session() || !may_be_routed;
-        if self.peers.get(&to).is_some_and(uses_session) && payload.len() <= MAX_ROUTED_BYTES {
+        if self.peers.contains_key(&to) && payload.len() <= MAX_ROUTED_BYTES {
             self.outputs.send(to, priority_class, &Message::Direct(Content::Application(payload)));
         } else {
+            // It drops an oversized payload, and delivers one for this region.
             self.send_routed(to, priority_class, payload);
         }
     }
@@ -447,16 +443,6 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn list_detours(&self) -> BTreeMap<RegionId, DetourStatus> {
         let peers = self.peers.iter();
         peers.filter_map(|(&id, peer)| Some((id, peer.detour.get_status()?))).collect()
-    }
-
-    /// Returns whether this region, or `peer` as of its head in the latest checkpoint, has not
-    /// activated protocol version 4. The heads of a region that has are of that version.
-    fn is_link_before_version_4(&self, peer: RegionId) -> bool {
-        let checkpoint = self.view.global.latest_checkpoint.as_ref();
-        let head = checkpoint.and_then(|checkpoint| checkpoint.cut.get_head(peer));
-        self.view.administration.protocol_version < ProtocolVersion::V4
-            || self.genesis.protocol_version() < ProtocolVersion::V4
-                && head.is_some_and(|head| head.get_version() < ProtocolVersion::V4)
     }
 
     /// Keeps time from decreasing, since inputs that different threads stamped can be out of order.

@@ -119,6 +119,19 @@ pub async fn cut_link_after_credit(cluster: &Ledger, controller: &Controller) ->
     }
 }
 
+/// Waits until a checkpoint covers the credit of `pending`, whose event sg must not obtain.
+pub async fn wait_for_withheld_credit(
+    cluster: &Ledger,
+    pending: &TransferRequest,
+) -> ProvenTransfer {
+    wait_for_value("a checkpoint covers the credit", async || {
+        let proven = fetch_proof(cluster, "sg", pending, None).await?;
+        assert_eq!(list_events(&proven), [StepKind::Hold]);
+        (proven.unavailable_regions == ["fra"]).then_some(proven)
+    })
+    .await
+}
+
 #[tokio::test]
 async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     let cluster = open_accounts(TestCluster::start_without_detours(&REGIONS, 1).await).await;
@@ -132,12 +145,7 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
 
     // The checkpoints go through va. The decision must not, because the detour is off.
     let pending = cut_link_after_credit(&cluster, &cluster.controller).await;
-    let proven = wait_for_value("a checkpoint covers the credit", async || {
-        let proven = fetch_proof(&cluster, "sg", &pending, None).await?;
-        assert_eq!(list_events(&proven), [StepKind::Hold]);
-        (proven.unavailable_regions == ["fra"]).then_some(proven)
-    })
-    .await;
+    let proven = wait_for_withheld_credit(&cluster, &pending).await;
 
     let number = Some(proven.checkpoint);
     cluster.wait_for_checkpoint("va", |checkpoint| Some(checkpoint.number) >= number).await;

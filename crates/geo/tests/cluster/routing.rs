@@ -45,7 +45,7 @@ fn confidential_payload_is_not_routed_where_the_detour_is_off() {
 }
 
 #[test]
-fn detours_replace_the_routing_of_confidential_payloads_at_version_4() {
+fn confidential_payload_is_not_routed_before_version_4_adds_detours() {
     for (version, has_detours) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
         let mut cluster = Cluster::with_protocol_version(3, 200, 1, version);
         cluster.wait_for_covering_checkpoint(10_000);
@@ -53,9 +53,7 @@ fn detours_replace_the_routing_of_confidential_payloads_at_version_4() {
         cluster.run_for(5000);
         let policy = cluster.detour_policies.get(&(0, 2));
         assert_eq!(policy.is_some_and(|it| *it != DetourPolicy::Forbidden), has_detours);
-        cluster.regions[0].gateway.send_confidential(RegionId(2), PriorityClass::Control, PAYLOAD);
-        cluster.run_for(300);
-        assert_eq!(cluster.routed.is_empty(), has_detours);
+        check_confidential_payload(cluster);
     }
 }
 

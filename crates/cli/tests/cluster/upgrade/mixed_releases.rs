@@ -14,7 +14,7 @@ use super::{Deployment, NEW_VERSION, REGIONS, build_payment};
 use crate::iso20022::cancellation::format_cancellation;
 use crate::iso20022::payment::{Payment, format_message, send_message};
 use crate::iso20022::returns::{format_return, format_returns, send_return};
-use crate::proofs::{cut_link_after_credit, list_events, wait_for_steps};
+use crate::proofs::{cut_link_after_credit, list_events, wait_for_steps, wait_for_withheld_credit};
 use crate::support::{BINARY, TIMEOUT, reserve_processes, wait_for_value, wait_until};
 
 const BALANCE: u64 = 1000;
@@ -198,7 +198,7 @@ async fn returns_and_cancellations_are_refused_until_the_activation() {
 
 #[tokio::test]
 #[ignore = "needs the previous release's binary; checks/upgrade/run builds it"]
-async fn proof_fetches_a_credit_through_a_third_region_before_the_activation() {
+async fn proof_fetches_no_credit_through_a_third_region_before_the_activation() {
     let (deployment, _permit) = start_deployment(1).await;
     let Deployment { ledger, controller, .. } = &deployment;
     for region in REGIONS {
@@ -208,11 +208,12 @@ async fn proof_fetches_a_credit_through_a_third_region_before_the_activation() {
     let conditions = LinkConditions { rtt_ms: 300.0, ..conditions };
     controller.set_link(["sg", "fra"], conditions).await.unwrap();
 
-    // The checkpoints, and the request for the decision, go through va.
+    // The checkpoints go through va. The decision must not, because va could read it.
     let pending = cut_link_after_credit(ledger, controller).await;
-    let proven = wait_for_steps(ledger, "sg", &pending, 2).await;
-    assert_eq!(list_events(&proven), [StepKind::Hold, StepKind::Credit]);
+    wait_for_withheld_credit(ledger, &pending).await;
     controller.heal(None, false).await.unwrap();
+    let proven = wait_for_steps(ledger, "sg", &pending, 3).await;
+    assert_eq!(list_events(&proven), [StepKind::Hold, StepKind::Release]);
     ledger.check_conservation().await;
 }
 
