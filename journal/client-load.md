@@ -59,7 +59,7 @@ The Python SDK against 3 replicas, with threads that each send one transfer afte
 ## What is left
 
 - Run `reference-queries.toml`, `old-queries.toml` and `reference.toml` on an idle machine. It is not known whether the first now finishes, or what a drain's followers add to the queries' latency.
-  `old-queries.toml` no longer measures one replica, unless `bench` gets a key for `with_spreading(false)`. In a drain, a follower that is over 100 ms behind returns its reads to the leader.
+  `old-queries.toml` still measures one replica, through `reads_from_leader`. In a drain, a follower that is over 100 ms behind returns its reads to the leader.
 - Measure the Rust client's batch sizes on a multi-threaded runtime, the cost of the task for a lone call, and the leader's CPU time with individual receipts. `bench` disables coalescing.
 - The plain single request is unchanged, and was not profiled again.
 - The cluster tests' shared clients disable coalescing, because which calls share a request depends on timing. Under faults it is covered by the HTTP crate's tests and, through the Python SDK, the promise check.

@@ -83,8 +83,9 @@ impl Context {
 
     /// Returns a client, with connections of its own, for `credential` of `cluster.json`.
     pub fn create_client(&self, credential: &str, traffic: Traffic) -> Result<Client> {
+        let client = Client::new(&self.create_client_config(credential, traffic)?)?;
         // Only a scenario's `batch_size` decides how many transfers a request has.
-        Ok(Client::new(&self.create_client_config(credential, traffic)?)?.with_coalescing(false))
+        Ok(client.with_coalescing(false).with_spreading(!self.scenario.reads_from_leader))
     }
 
     /// Records `action` in `region` as the operator, and fails unless it takes effect.

@@ -47,6 +47,9 @@ pub struct Scenario {
     /// Whether account numbers are scattered over 14 digits, instead of consecutive.
     #[serde(default)]
     pub sparse_account_numbers: bool,
+    /// Whether reads of transfers and proofs all go to the leader, instead of being spread.
+    #[serde(default)]
+    pub reads_from_leader: bool,
     /// ISO 4217 codes that the accounts are spread over.
     pub currencies: Vec<String>,
     /// Limits on the whole run.
