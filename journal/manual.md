@@ -22,8 +22,23 @@ moved, word for word, to the end of their subsystem's file in this journal. Ever
 rules consist of facts that their readers look up. Cutting them would lose those. Moving the scenario keys to `scenarios/` would
 lower the count by about 1,300 words, and shorten nobody's reading, so they stay.
 
-**Left.** `docs/banks` (13,000 words), `formats.md` (7,400) and `auditing.md` (2,700) were not edited. Even halving the first and last
-gives about 47,000, so the target needs a decision on whether the specifications count as part of the manual. `ARCHITECTURE.md` has 1,800
-words against a target of 1,300. The release archive still contains the journal, because the manual links to it.
+## The second pass
 
-The shorter pages were compared with the earlier text, not tried against a running cluster.
+| Page | Words before | After | What moved, and where |
+|---|---|---|---|
+| `auditors/auditing.md`, `proofs.md` | 3,610 | 2,260 | The cases of each command, to the rustdoc of `audit` and `cli` |
+| `contributors/benchmarking.md` | 2,510 | 900 | The scenario keys, to `scenarios/README.md`, beside the files that use them |
+| `banks/` | 13,200 | 11,700 | Comparison rules to the rustdoc of `iso20022` and the import; the server's bounds to [back-pressure.md](back-pressure.md) |
+| `ARCHITECTURE.md` | 1,800 | 1,290 | Twenty decisions, to this journal's index |
+| The changelog's 0.4.0 | 2,070 | 1,460 | Internal changes, and steps that the manual repeats, are deleted |
+
+The columns omit what new features added meanwhile, about 2,000 words. The first pass had left the scenario keys in place; they moved
+because a reader of the guide needs none of them. "From protocol version N" left most pages for one table in `upgrading.md`.
+
+**The target of 35,000 words is missed.** `wc -w` counts about 51,000 in `docs/`, of which 3,500 are the bars of tables, and 8,700 the two
+specifications for verifiers, `formats.md` and `command-rules.md`. What remains is mostly steps, limits and error codes. Moving the
+specifications and the contributors' pages out of `docs/` would nearly meet the figure and help no reader, so it was not done.
+The release archive still contains the journal, because the manual links to it.
+
+The README's walk-through and the examples of the command line, the Python SDK, imports, ISO 20022, audits and backups were run from the
+release archive. The other shortened pages were only compared with their earlier text.
