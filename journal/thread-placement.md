@@ -54,3 +54,11 @@ threads, against 1.1 ms once they kept to the foreground. With them, half of the
 
 The load keeps to the foreground, and the test bed's relay to the bulk cores, because real clients and a real WAN use none of the replicas' cores.
 The effect on the throughput of one region, whose HTTP threads now have 20 of 32 cores, was not measured.
+
+## Batched throughput
+
+On an idle machine, `throughput.toml` gave 568,000 a second at 011881d8, against 645,000 for release 0.3, with a p50 of 32 ms, a p99 of 259 ms and 5.4 cores of the leader. **The cause was not found.**
+
+On a busy machine with the data in memory, 1 x 3 replicas and 2 million accounts, a leader took 5.24 us per transfer, and 5.04 in 0.3: one run each. So CPU time has hardly changed, and no run had a
+commit gap over 40 ms, not even with 18 million accounts. That points to the disk. The first suspect is the maintenance thread: it also syncs the derived files, and execution stops while the id index waits for its flushes.
+A third of the HTTP threads' time is cache misses in the index's filters and memtables, because paced merges leave many runs. That is only about 2 ms of a request's latency.
