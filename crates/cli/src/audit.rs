@@ -85,7 +85,7 @@ impl ConnectionOptions {
             // The auditor verifies everything itself, against a trust root of its own choice.
             verifies_receipts: false,
             state_directory: None,
-            ..ClientConfig::from_cluster_file(&file, credential)?
+            ..ClientConfig::from_cluster_file(&file, &credential)?
         };
         Cluster::new(&config, genesis.map_or_else(|| load_trust_root(&file.trust_root), Ok)?)
     }

@@ -33,8 +33,8 @@ struct Options {
     /// The cluster file, or the directory that contains cluster.json
     #[arg(long, global = true, env = "ZLEDGER_CLUSTER", default_value = ClusterFile::FILE_NAME)]
     cluster: PathBuf,
-    /// A credential of the cluster file, such as bank-17 [default: the one the command needs, or
-    /// the only one with a key file]
+    /// A credential of the cluster file, such as bank-17 [default: the one the command needs, that
+    /// bank's reader, or the only one with a key file]
     #[arg(long, global = true, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
     credential: Option<String>,
     /// Print JSON
@@ -89,7 +89,7 @@ impl Options {
     fn open_session(&self, default_credential: &str) -> Result<Session> {
         let cluster = self.load_cluster_file()?;
         let credential_name =
-            select_credential(&cluster, self.credential.as_deref(), default_credential)?.to_owned();
+            select_credential(&cluster, self.credential.as_deref(), default_credential)?;
         let mut config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
         config.timeout = Duration::from_secs(self.timeout.into());
         let client = Client::new(&config)?;

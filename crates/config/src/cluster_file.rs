@@ -1,13 +1,13 @@
 //! `cluster.json`: the addresses and credentials that a client needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::ConfigError;
 use crate::files::{read_json, resolve_paths, write_json};
-use crate::layout::get_client_credential;
+use crate::layout::{CREDENTIALS_DIRECTORY, get_client_credential};
 
 /// The contents of `cluster.json`. On disk, paths are relative to the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,15 @@ impl ClusterFile {
             let credential = get_client_credential(self.trust_root.parent()?, name);
             credential.key.exists().then_some(credential)
         })
+    }
+
+    /// Lists, in order, the `NAME` of each `credentials/NAME.key` in the trust root's directory.
+    pub fn list_key_names(&self) -> Vec<String> {
+        let entries = std::fs::read_dir(self.trust_root.with_file_name(CREDENTIALS_DIRECTORY));
+        let names = entries.into_iter().flatten().filter_map(|entry| {
+            Some(entry.ok()?.file_name().to_str()?.strip_suffix(".key")?.to_owned())
+        });
+        BTreeSet::from_iter(names).into_iter().collect()
     }
 
     /// Writes the file to `path` atomically, with its paths unchanged.
