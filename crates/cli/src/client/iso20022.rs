@@ -1,5 +1,6 @@
 //! `zledger iso20022`.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -7,9 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use zledger_client::api::MAX_BATCH_BODY_BYTES;
+use zledger_config::{Access, write_file};
 use zledger_iso20022::{Body, ReportSummary, TransactionSummary, parse_message};
-use zledger_types::{BankId, Principal};
+use zledger_types::{BankId, Hash, Principal};
 
 use super::output::{format_table, print_document};
 use super::{Options, run_to_completion};
@@ -39,7 +42,8 @@ struct SubmitArguments {
     /// The debit account's region [default: the sending bank's home region]
     #[arg(long)]
     region: Option<String>,
-    /// Also write the pacs.002 or camt.029 to this file
+    /// Also write the pacs.002 or camt.029 to this file. An earlier report in it that has other
+    /// receipts is kept beside it, as FILE.DIGEST.xml
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 }
@@ -75,6 +79,8 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
         ReportSummary::parse(&reply).context("the reply is not a pacs.002 or camt.029")?;
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
+        preserve_report(&path, &summary.receipts)
+            .with_context(|| format!("cannot keep the earlier report in {}", path.display()))?;
         zledger_config::create_private_file(&path)
             .and_then(|mut file| file.write_all(&reply))
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -93,6 +99,25 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
         |it: &&TransactionSummary| (has_payments || has_returns) && it.reason.is_some();
     let undecided_count = transactions.iter().filter(is_undecided).count();
     ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
+    Ok(())
+}
+
+/// Copies the report at `path` unless `new_receipts` has all of its receipts, of which it may be the
+/// only copy. Even the reply to a resend can lack them, after a region has lost blocks.
+fn preserve_report(path: &Path, new_receipts: &[String]) -> Result<()> {
+    if !path.is_file() {
+        return Ok(());
+    }
+    let (report, new_receipts) = (std::fs::read(path)?, BTreeSet::from_iter(new_receipts));
+    let receipts = ReportSummary::parse(&report).map(|it| it.receipts).unwrap_or_default();
+    if receipts.iter().all(|receipt| new_receipts.contains(receipt)) {
+        return Ok(());
+    }
+    let digest = Hash(Sha256::digest(&report).into()).to_string();
+    // `/dev/stdout` is a link to the file that the shell has opened.
+    let copy = path.canonicalize()?.with_added_extension(format!("{digest:.16}.xml"));
+    write_file(&copy, &report, Access::OwnerOnly)?;
+    eprintln!("The earlier report in {} is kept as {}", path.display(), copy.display());
     Ok(())
 }
 

@@ -206,6 +206,26 @@ async fn report_does_not_replace_its_message() {
 }
 
 #[tokio::test]
+async fn report_of_an_earlier_message_is_kept() {
+    let cluster = start_cluster(1).await;
+    let (directory, mut reports) = (cluster.get_directory(), Vec::new());
+    std::fs::create_dir(directory.join("reports")).unwrap();
+    for amount in 1..=3 {
+        let message = format_message(&[&Payment::new(BICS[0], BICS[1], amount)]);
+        std::fs::write(directory.join("message.xml"), message).unwrap();
+        let options = "--bank 1 --output reports/reply.xml --timeout 60";
+        cluster.run_text(&format!("iso20022 submit message.xml {options}")).await;
+        reports.push(std::fs::read_to_string(directory.join("reports/reply.xml")).unwrap());
+    }
+    let files = std::fs::read_dir(directory.join("reports")).unwrap();
+    let mut saved: Vec<_> =
+        files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+    saved.sort();
+    reports.sort();
+    assert_eq!(saved, reports);
+}
+
+#[tokio::test]
 async fn region_without_a_majority_sends_no_report() {
     let cluster = start_cluster(3).await;
     let stopped = [1, 2].map(|index| ReplicaName::new("sg", index));
