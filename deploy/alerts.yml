@@ -272,6 +272,16 @@ groups:
             Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
           runbook: docs/operators/runbook.md#zledgercommitrecordfailing
 
+      - alert: ZledgerKeyOnDataVolume
+        expr: >-
+          zledger_needs_key_volume == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} has its signing key on the data volume
+          runbook: docs/operators/runbook.md#zledgerkeyondatavolume
+
       - alert: ZledgerWrongReleasePlan
         expr: >-
           zledger_wrong_release_plan == 1

@@ -162,6 +162,10 @@ pub struct Storage {
     /// Whether the signing key is on the data directory's volume. A rollback of that volume is then
     /// undetected after a reboot. It is null for a replica of release 0.3.
     pub is_key_on_data_volume: Option<bool>,
+    /// `is_key_on_data_volume`, unless the replica accepts other replicas only on loopback
+    /// addresses: all replicas then share one machine, whose rollback none of them can repair.
+    #[serde(default)]
+    pub needs_key_volume: bool,
     /// Why the commit index beside the signing key, which detects a rollback, cannot be written.
     pub commit_record_error: Option<String>,
     /// The first block in which the leader's release plan differs from this replica's outbox. The

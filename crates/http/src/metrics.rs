@@ -64,6 +64,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("storage_damages_total", "Detections of damaged files", |status| Some(status.storage.damage_count as f64)),
     ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |status| status.storage.damage_age_ms.map(convert_ms)),
     ("key_on_data_volume", "1 if the signing key is on the data directory's volume", |status| Some(status.storage.is_key_on_data_volume?.into())),
+    ("needs_key_volume", "1 if the signing key is on that volume, in a cluster of several machines", |status| Some(status.storage.needs_key_volume.into())),
     ("commit_record_failing", "1 if the commit index beside the signing key cannot be written", |status| Some(status.storage.commit_record_error.is_some().into())),
     ("wrong_release_plan", "1 if an executed release plan differs from the outbox", |status| Some(status.storage.wrong_release_plan.is_some().into())),
     ("quarantined", "1 if the replica is quarantined", |status| Some(status.storage.quarantine.is_some().into())),

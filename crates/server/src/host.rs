@@ -24,6 +24,7 @@ pub struct HostMonitor {
     authenticator: Option<Arc<Authenticator>>,
     certificate_expiries: Vec<(&'static str, u64)>,
     recovery_operator_path: Option<PathBuf>,
+    is_single_machine: bool,
     pub(crate) credentials: CredentialMonitor,
 }
 
@@ -43,6 +44,9 @@ impl HostMonitor {
             authenticator: Some(authenticator),
             certificate_expiries,
             recovery_operator_path: Some(config.signing_key.with_file_name(RECOVERY_OPERATOR_FILE)),
+            is_single_machine: [config.peer_address, config.wan_address]
+                .iter()
+                .all(|address| address.ip().is_loopback()),
             credentials: CredentialMonitor::default(),
         })
     }
@@ -73,6 +77,7 @@ impl HostMonitor {
                 .collect(),
             certificate_expiries,
             is_listing_enforced: administration.is_listing_enforced(),
+            is_single_machine: self.is_single_machine,
         }
     }
 }

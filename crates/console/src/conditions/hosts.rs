@@ -82,6 +82,22 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerKeyOnDataVolume",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "zledger_needs_key_volume == 1",
+        delay: "1m",
+        summary: "Replica {{ $labels.replica }} of {{ $labels.region }} has its signing key on \
+            the data volume",
+        check: Check::Replica(|status, _| {
+            status.storage.needs_key_volume.then(|| {
+                "has its signing key on the data volume, so after a reboot it cannot detect a \
+                 rollback of that volume."
+                    .into()
+            })
+        }),
+    },
+    Condition {
         name: "ZledgerWrongReleasePlan",
         urgency: Urgency::Page,
         threshold: 0.0,

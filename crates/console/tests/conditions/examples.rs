@@ -154,6 +154,11 @@ pub fn list_examples() -> Vec<Example> {
         &[("/va/1/storage/commit_record_error", json!("read-only"))],
     );
     add(
+        &["ZledgerKeyOnDataVolume"],
+        "1 of va has its signing key on the data volume",
+        &[("/va/1/storage/needs_key_volume", json!(true))],
+    );
+    add(
         &["ZledgerWrongReleasePlan"],
         "wrong balances of payers: block 7",
         &[("/va/1/storage/wrong_release_plan", json!("block 7"))],

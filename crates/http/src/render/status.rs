@@ -64,7 +64,7 @@ impl Renderer {
                 total: render_write_counts(status.writes.total),
                 recent: render_write_counts(status.writes.recent),
             }),
-            storage: render_storage(status.storage),
+            storage: render_storage(status.storage, &host),
             links: links.collect(),
             is_listing_enforced: host.is_listing_enforced,
             shortfall_count: administration.readmissions.shortfalls.len() as u64,
@@ -132,7 +132,7 @@ fn render_clock(clock: ClockStatus) -> api::Clock {
     }
 }
 
-fn render_storage(storage: StorageStatus) -> api::Storage {
+fn render_storage(storage: StorageStatus, host: &HostStatus) -> api::Storage {
     api::Storage {
         available_bytes: storage.available_bytes,
         min_available_bytes: storage.min_available_bytes,
@@ -147,6 +147,7 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         last_damage: storage.last_damage,
         damage_age_ms: storage.damage_age_ms,
         is_key_on_data_volume: Some(storage.is_key_on_data_volume),
+        needs_key_volume: storage.is_key_on_data_volume && !host.is_single_machine,
         commit_record_error: storage.commit_record_error,
         wrong_release_plan: storage.wrong_release_plan,
         quarantine: storage.quarantine.map(|quarantine| quarantine.cause),

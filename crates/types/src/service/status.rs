@@ -71,6 +71,8 @@ pub struct HostStatus {
     pub certificate_expiries: Vec<(&'static str, u64)>,
     /// See [`Administration::is_listing_enforced`](crate::Administration::is_listing_enforced).
     pub is_listing_enforced: bool,
+    /// Whether it accepts other replicas only on loopback addresses, as under `zledger dev up`.
+    pub is_single_machine: bool,
 }
 
 /// The state of the link to one other region.
