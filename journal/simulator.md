@@ -177,6 +177,9 @@ The other, seed 14006930, required the [expiry of a hold with an undecidable dea
 
 Seed 15301001 was the only failure in 15300000..15301500 with those fixes. Two hosts joined an epoch while a power loss was pending on their disks.
 The simulator handled the fault first, and did not note the join. Its operator then never accepted the possible loss that the command rightly demanded.
+In seed 15302480 with `--lose-regions true`, two disks were rolled back just after a restore, and two others had no commit of its epoch yet. Those pass on the
+restore's doubt, which the operator's model lacked. With it, the model has each of the command's reasons to doubt an intact disk. Accepting every
+unlisted loss would be simpler, but no seed would then show that an ordinary recovery needs no such option.
 
 ## The phases after the liveness phase
 

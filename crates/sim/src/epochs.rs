@@ -52,6 +52,8 @@ pub(crate) struct PendingRecovery {
     accepted_loss_height: Option<u64>,
     /// The base height of the last epoch that a command has tried to start, or 0.
     base_height: Rc<Cell<u64>>,
+    /// Whether the last poll of a command has tried to start an epoch that accepts a loss.
+    has_lossy_start: Rc<Cell<bool>>,
     /// The running command, and the start time of each process at its beginning.
     attempt: Option<(Attempt, Vec<Option<u64>>)>,
     next_attempt_us: u64,
@@ -60,6 +62,7 @@ pub(crate) struct PendingRecovery {
 struct Services {
     replicas: BTreeMap<u8, Service<VirtualPorts>>,
     base_height: Rc<Cell<u64>>,
+    has_lossy_start: Rc<Cell<bool>>,
 }
 
 impl RecoveryTransport for Services {
@@ -67,6 +70,7 @@ impl RecoveryTransport for Services {
         let service = self.replicas.get(&replica).ok_or("it is down")?;
         if let RecoveryStep::Start(record) = &step {
             self.base_height.set(record.start.base.index);
+            self.has_lossy_start.set(record.start.may_lack_commits);
         }
         service.run_recovery_step(step, Vec::new()).await.map_err(|error| format!("{error:?}"))
     }
@@ -211,7 +215,9 @@ impl World {
                     Poll::Pending => recovery.attempt = Some((attempt, start_times)),
                     Poll::Ready(result) => self.finish_attempt(region, &mut recovery, result),
                 }
+                let has_lossy_start = recovery.has_lossy_start.take();
                 for address in self.list_replicas(region) {
+                    self.machines[address].is_joining_epoch |= has_lossy_start;
                     for effect in self.machines[address].ports.0.effects.take() {
                         self.route_effect(address, effect);
                     }
@@ -229,8 +235,8 @@ impl World {
     }
 
     /// Returns whether the replicas cannot show that a recovery is lossless, although half of the
-    /// disks are intact: the region is new, voters have joined an epoch late, or no log has the base
-    /// of the last epoch any more.
+    /// disks are intact: the region is new, voters have yet to catch up in an epoch, or no log has the
+    /// base of the last epoch any more.
     fn is_proof_missing(&self, region: RegionId, is_below_base: bool) -> bool {
         let voters = self.list_voters(region);
         let is_counted =
@@ -255,8 +261,11 @@ impl World {
             return None;
         }
         let services = self.list_services(region).map(|(replica, it)| (replica, it.clone()));
-        let services =
-            Services { replicas: services.collect(), base_height: recovery.base_height.clone() };
+        let services = Services {
+            replicas: services.collect(),
+            base_height: recovery.base_height.clone(),
+            has_lossy_start: recovery.has_lossy_start.clone(),
+        };
         let retired = self.list_replicas(region).filter(|&it| self.machines[it].is_retired);
         let absent_replicas = BTreeSet::from_iter(retired.map(|address| address.replica));
         let options = RecoveryOptions {

@@ -75,8 +75,8 @@ pub(crate) struct Machine {
     pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
     pub recovery_state: RecoveryState,
-    /// Whether the replica has joined an epoch that started without it, and has not been ready
-    /// since. It then reports that it is behind, whatever `recovery_state` is.
+    /// Whether the replica has not been ready since it joined an epoch that started without it, or
+    /// that accepts a loss. No recovery then counts its disk as intact, whatever `recovery_state` is.
     pub is_joining_epoch: bool,
     /// Whether the machine stays down until the permanent faults end.
     pub is_retired: bool,

@@ -112,3 +112,42 @@ fn second_recovery_below_the_base_of_the_first_loses_nothing() {
     let options = Options { size: Some((1, 3)), outage_hours: Some(0), ..Options::default() };
     run_script(0, options, wipe_only_copy_of_base);
 }
+
+/// A disk passes on the doubt of an accepted loss until it has a commit of that epoch.
+#[test]
+fn second_recovery_before_the_first_commit_after_a_restore_loses_nothing() {
+    let options = Options { size: Some((1, 4)), outage_hours: Some(0), ..Options::default() };
+    run_script(0, options, |world| {
+        world.run_until(world.scenario.safety_end_us)?;
+        world.run_recovery()?;
+        world.wait_until("the last blocks have no request", |world| {
+            world.checker.list_controls_after_signing_point(REGION).is_some()
+        })?;
+        world.restore_from_last_signing_point(REGION);
+        world.run_until(world.now_us + 2 * SECOND_US)?;
+        world.start_region(REGION);
+        let end_us = world.now_us + 10 * SECOND_US;
+        while world.find_leader(REGION).is_none() {
+            assert!(world.now_us < end_us, "the restored region has no leader");
+            world.run_until(world.now_us + 20)?;
+        }
+        // The operator has seen the leader, and no longer treats the region as restored.
+        world.begin_recovery(REGION, false);
+        let voters = world.list_voters(REGION);
+        for &address in &voters {
+            world.cut_power(address);
+            world.schedule_restart(address);
+        }
+        for &address in &voters[..2] {
+            world.machines[address].format_disk(DiskOrigin::Replaced, [0; 16]);
+            world.machines[address].recovery_state = RecoveryState::DataLost;
+        }
+        world.run_recovery()?;
+        assert!(
+            world.is_true_on(&voters, |status| status.epoch > 1),
+            "{}",
+            world.describe_processes()
+        );
+        Ok(())
+    });
+}
