@@ -180,3 +180,4 @@ Seed 12007353 at 5c44d971 never completed a proof. Its link was cut while the de
 destination no longer routed its event, and the source took no detour, so the proof lacked the credit for the whole outage, although it has it before
 and after the activation. The event is now routed until the latest checkpoint has a version-4 head of the other end. A ledger that began at version 4
 never routes it. Replying by the path of the call was rejected: a call carries no payment and is always routed, so it shows nothing about its sender.
+That routing was later removed with the rest, as a disclosure. The simulator now requires the event only over a link or a detour, and the script that none arrives otherwise.

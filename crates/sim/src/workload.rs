@@ -140,7 +140,7 @@ impl World {
                 if proof
                     .unavailable_regions
                     .iter()
-                    .any(|&region| self.can_supply_event(region, job.region)) =>
+                    .any(|&region| self.has_path(job.region, region)) =>
             {
                 self.retry_job(job);
                 return Ok(());
@@ -149,15 +149,6 @@ impl World {
         }
         self.workload.required_count -= usize::from(job.is_required);
         Ok(())
-    }
-
-    /// Returns whether `source` must eventually get an event from `destination`. Under protocol
-    /// version 2 it takes only a session, so that no relay reads it.
-    fn can_supply_event(&self, destination: RegionId, source: RegionId) -> bool {
-        self.is_link_up(source, destination)
-            || [source, destination]
-                .iter()
-                .all(|end| !self.scenario.settings.disabled_detours.contains(end))
     }
 
     /// Returns whether `operation` is a transfer over a dead link whose outbox, according to the

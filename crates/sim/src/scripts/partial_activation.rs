@@ -5,11 +5,12 @@ use zledger_types::{ProtocolVersion, RegionId};
 use super::run_script;
 use crate::Options;
 use crate::client::Operation;
+use crate::coverage::Counter;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 
-/// The link has no detour, so the destination's event must be routed as before the activation.
+/// The link has no detour, and a relay could read the destination's event.
 #[test]
-fn proof_has_an_undelivered_credit_while_only_its_destination_has_activated_version_4() {
+fn proof_waits_for_the_link_while_only_its_destination_has_activated_version_4() {
     let options = Options { size: Some((3, 1)), outage_hours: Some(0), ..Options::default() };
     run_script(9, options, |world| {
         let (source, destination) = (RegionId(0), RegionId(1));
@@ -31,8 +32,16 @@ fn proof_has_an_undelivered_credit_while_only_its_destination_has_activated_vers
         world.cut_link(source, destination, false, u64::MAX);
         world.run_recovery()?;
         let held = world.checker.find_undelivered_outcome(source).expect("the link is cut");
-        world.require_operation(source, None, Operation::Prove(held.get_key()));
-        world.wait_for_replies("the proof has the destination's event")?;
+        let key = held.get_key();
+        let counters = [Counter::PartialProof, Counter::FetchedProof];
+        let [partial_count, fetched_count] = counters.map(|it| world.coverage.get_count(it));
+        world.require_operation(source, None, Operation::Prove(key));
+        world.wait_for_replies("the proof names the destination as unavailable")?;
+        let expected_counts = [partial_count + 1, fetched_count];
+        assert_eq!(counters.map(|it| world.coverage.get_count(it)), expected_counts);
+        world.wan.repair_paths();
+        world.require_operation(source, None, Operation::Prove(key));
+        world.wait_for_replies("the proof has the destination's decision")?;
         let versions = [source, destination].map(|region| world.checker.get_version(region));
         assert_eq!(versions, [ProtocolVersion::V3, ProtocolVersion::V4]);
         Ok(())
