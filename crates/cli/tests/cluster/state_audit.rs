@@ -84,6 +84,8 @@ async fn replay_starts_at_a_state_root_and_recomputes_the_later_ones() {
     }
     cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
     cluster.settle_transfer("fra:1:1", "sg:1:1", 20).await;
+    // The export must start after checkpoint 1.
+    cluster.wait_for_checkpoint("sg", |_| true).await;
     cluster.controller.cut(None, false).await.unwrap();
     wait_until("sg is autonomous", async || {
         cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous

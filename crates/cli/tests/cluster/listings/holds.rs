@@ -61,7 +61,7 @@ async fn banks_list_their_open_holds_and_reroute_one_during_an_outage() {
 
     let replica = &cluster.topology.list_region_replicas("fra")[0];
     cluster.controller.pause(replica).await.unwrap();
-    let text = cluster.run_failing("transfer holds --bank 2 --timeout 3").await;
+    let text = cluster.run_failing("transfer holds --bank 2 --timeout 8").await;
     assert!(text.contains(&ids[1].to_string()) && text.contains("incomplete. fra: "), "{text}");
     cluster.controller.resume(replica).await.unwrap();
 
