@@ -119,3 +119,11 @@ The deleted tests in `crates/consensus`, `rejoin.rs` and `resumption.rs` were ju
 directory without a log. The expected failure about a second copy is back. A read with `min_checkpoint` is exempt only if that is the cause of its 503.
 
 011881d8 is as strict: it only adds a wait. That wait suffices, because the consensus actor stores the rejoin before it publishes its status.
+
+Three changes were reviewed by reading, and the first one's process test was not run.
+
+| Change | Verdict |
+|---|---|
+| f0ffea6a: no payment is relayed in readable form | Stricter. Both tests asserted the leak, and now assert its absence. The proof must still complete after the heal |
+| b7e7c9df: the simulator loses no region that has the only copy of a checkpoint | Fewer faults, by the checker's own chains and not by the product's word. That loss is a stated exception, and `restore.rs` has a directed test of the alarm |
+| d7671765: the simulator requires no expiry of an undecidable hold | Weaker only with stepped clocks, where it trusts the leader's lower bound, so a bound that is too low would pass. `scripts/expiry.rs` asserts both cases without that bound |
