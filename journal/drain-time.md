@@ -237,6 +237,50 @@ The reference at its full size on one idle machine, with the default and a loose
 | `drain-bare-majority` | 4.4 | 4.0 | 1.61 |
 | `drain-100-mbit` | 6.4 | 19.0, at 83 Mbit/s | 1.71; 1.79 |
 
+## The threshold of a fast drain
+
+`reference.toml` at full size on an idle 32-core machine, with a baseline of 20 s and an outage of 10 s. The build was 011881d8 with overrides and a trace of each
+pacer; 47b61b5f, which is not on main, has them. Each row is one valid run without a violation. Ratios are the worst region's.
+
+| Seed | Pacer | Baseline p99, ms | Delivered, million/s | Drain, s | Its p99, ms | Ratio; worst 5 s | Worst 5 s afterwards |
+|---|---|---|---|---|---|---|---|
+| 4011 | That of 7e2570a1 | 4.7 | About 1.2 | 12.1 | 7.8 | 1.67; 1.73 | 1.89 |
+| 4014 | Fixed at 1.3 million/s | 4.8 | About 1.3 | 11.4 | 8.1 | 1.71; 1.84 | 1.72 |
+| 4010 | Fixed at 1.6 million/s | 4.9 | 1.55 | 9.9 | 8.3 | 1.71; 1.76 | 1.88 |
+| 4012 | A budget of slow requests, at a threshold of 2.15 | 5.1 | 1.7 | 9.4 | 8.6 | 1.72; 1.83 | 1.65 |
+| 4013 | Fixed at 1.6, a quota of 1.8 ms, holds first | **4.3** | 1.3 | 11.4 | 8.3 | 1.95; **2.00** | 1.93 |
+| 4015 | Fixed at 1.6, a quota of 4 ms, holds first | **4.3** | 1.6 | 9.2 | 9.0 | **2.15; 2.33** | **2.01** |
+
+- **The runs under 10 s do not meet the target.** Their shortened baselines probably still had the set-up's background work: the device discarded 21 MB/s, against 9 in the
+  last two rows. The scenario's own baseline has 4.1 to 4.5 ms, which allows about 1.25 million/s, or 12 s.
+- **The p99 hardly follows the rate:** 7.3 ms at 1.0 million/s in the runs above, 8.2 at 1.3 and 8.3 to 9.0 at 1.6. So a threshold that is 5% higher gains about a quarter of the rate, and
+  so does a normal p99 that is 5% higher. That also explains why the regions' rates drift apart.
+- **The outage took most of the extra threshold away.** It left 0.3 to 0.7% of the requests slow, so the increase of 0.15 was 0.05 to 0.1. The pacer's own latencies are 0.6 ms below the client's
+  without a drain and 0.8 ms in one, and its normal p99 was another 3 to 12% lower. A client's ratio of 1.95 is therefore about 2.1 in the pacer's terms.
+- **The first holds are credited after 0.7 to 1.2 s.** At a fixed rate, the end costs another 0.55 to 0.65 s (calculated).
+- **A burst of slow requests followed about 11 million deliveries** with the seeds 4010, in all regions, and 4013. It used up to three quarters of what a window of 5 s allows. A change of log segment is the suspect.
+
+The plant for the comparison is `SHARED_HOST` of `pacer/plant_tests.rs` with commits that take 1.45 times as long in a drain, 0.03 us per delivery, a capacity of 18 million/s, and three stalls a second
+from the outage on, with an exponential length of 2.5 ms on average. It gives the old pacer 16 s, as measured. Its ratio lacks the client's part of the latency, and is about 0.1 above the ledger's.
+The figures are means of 16 to 60 seeds, and no measurement of the ledger. Differences under 1 s are noise.
+
+| Option for a fast drain | Drain, s | Worst 5 s | Verdict |
+|---|---|---|---|
+| Before: 0.15 more, less with any noise; a stall lowers the rate by 30% | 15.9 | 1.94 | |
+| 0.2 more up to 0.7% of noise; 22% for a stall | 13.4 | 2.00 | |
+| The same, and the increase falls to 0 from 1.3 to 1.8 million/s; from 1.6 to 2.4 | 13.1; 13.3 | 1.96; 1.98 | **Chosen,** from 1.4 to 2.0 |
+| 0.25 more, falling from 1.2 to 2.0 million/s | 12.5 | 1.98 | `SHARED_HOST` itself reaches 1.97 |
+| 0.2 more at half of the gain | 14.6 | 1.96 | It also recovers half as fast |
+| A budget: a slow request costs more as the recent share of them nears the limit. The threshold is 2.0 | 14.7 | 1.95 | Not faster, and slow plants reach 2.0 to 2.4 in their first window |
+
+**Holds first** limits the proposed outcomes to three quarters of the holds, so that a drain ends with outcomes and not with their round trip. The end then cost 0.25 s. Its runs also had the highest p99 for
+their rates, and other quotas, so it was not kept.
+
+The worst 5 s after a drain are its first 6 s, at 8 to 9 ms. In those the device reads 200 MB/s, and the p99 falls to 5 ms in the second in which that ends. The bytes match the leaders' indexing for the benchmark's
+feed reads; the mirrors' scans run at the same time. No run had the later stall of seed 3434. The rejoin of seed 4011 had 1.88 in its worst 5 s, at the higher baseline, while the restart read 490 MB/s.
+
+A wrong guess: that a better control law would reach 10 s. A fixed rate has no control noise at all, and breaks the limit there. The 3 ms that any drain adds to the p99 must shrink first.
+
 ## The figures of 7e2570a1
 
 `reference.toml` on an idle machine. All runs are valid, and none had a violation.

@@ -14,6 +14,7 @@
 mod normal_latency;
 
 use std::f64::consts::LN_2;
+use std::ops::Range;
 
 use zledger_flow_control::TokenBucket;
 use zledger_geo::DrainDemand;
@@ -46,11 +47,11 @@ const MAX_DECREASE: f64 = LN_2;
 /// A drain is fast once it has delivered at this rate for this long in total.
 const FAST_RATE: f64 = 600_000.0;
 const MIN_FAST_US: u64 = 500_000;
-/// It then has this instead of [`MAX_DECREASE`], and a threshold that is this much higher.
-const FAST_MAX_DECREASE: f64 = 0.35;
-const FAST_EXTRA_SLOW_RATIO: f64 = 0.15;
-/// The extra threshold falls to 0 as the share of requests that are slow without a drain nears this.
-const MAX_NOISE_SHARE: f64 = 0.01;
+/// It then has this instead of [`MAX_DECREASE`], and a threshold that is up to this much higher.
+const FAST_MAX_DECREASE: f64 = 0.25;
+const FAST_EXTRA_SLOW_RATIO: f64 = 0.2;
+/// That increase falls to 0 over these rates, so that the fastest region on a host yields first.
+const EXTRA_TAPER_RATES: Range<f64> = 1_400_000.0..2_000_000.0;
 /// The averages are updated this often.
 const PERIOD_US: u64 = 50_000;
 /// A drain has ended, or the rate no longer limits it, after this time without a sign of it.
@@ -244,8 +245,7 @@ impl Pacer {
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
         let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
         let (extra_ratio, max_decrease) = if self.fast_us >= MIN_FAST_US {
-            let noise = (self.normal.get_slow_share() / MAX_NOISE_SHARE).min(1.0);
-            (FAST_EXTRA_SLOW_RATIO * (1.0 - noise), FAST_MAX_DECREASE)
+            (compute_extra_slow_ratio(self.rate, self.normal.get_slow_share()), FAST_MAX_DECREASE)
         } else {
             (0.0, MAX_DECREASE)
         };
@@ -289,6 +289,16 @@ impl Pacer {
 /// Returns the multiple of the normal p99 above which a request is slow at `rate`.
 fn compute_slow_ratio(rate: f64) -> f64 {
     MAX_SLOW_RATIO - (rate / MAX_RATE).min(1.0) * (MAX_SLOW_RATIO - MIN_SLOW_RATIO)
+}
+
+/// Returns what a fast drain adds to that multiple. It falls to 0 as `noise_share`, the share of
+/// requests that are slow without a drain, rises from [`SLOW_SHARE`] to twice that, because the loop
+/// tolerates that share too. See `journal/drain-time.md`.
+fn compute_extra_slow_ratio(rate: f64, noise_share: f64) -> f64 {
+    let Range { start, end } = EXTRA_TAPER_RATES;
+    let rate_factor = ((end - rate) / (end - start)).clamp(0.0, 1.0);
+    let noise_factor = (2.0 - noise_share / SLOW_SHARE).clamp(0.0, 1.0);
+    FAST_EXTRA_SLOW_RATIO * rate_factor * noise_factor
 }
 
 #[cfg(test)]

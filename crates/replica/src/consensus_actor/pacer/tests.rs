@@ -111,13 +111,46 @@ fn rate_converges_on_slow_and_fast_hosts() {
 
 #[test]
 fn stall_lowers_the_rate_less_once_a_drain_has_proven_fast() {
-    for (seconds, expected_percent) in [(0, 50), (1, 70)] {
+    for (seconds, expected_percent) in [(0, 50), (1, 77)] {
         let mut leader = Leader::create_with_normal_latency();
         (0..seconds).for_each(|_| _ = leader.run_for(1, true, |_, _| 0));
         let rate = leader.pacer.get_rate();
         (0..500).for_each(|_| leader.pacer.record_latency(50_000));
         leader.pacer.advance_time(leader.now_us + 1, true);
         assert_eq!(leader.pacer.get_rate() * 100 / rate, expected_percent, "after {seconds} s");
+    }
+}
+
+#[test]
+fn extra_threshold_needs_a_fast_drain_and_falls_with_the_rate_and_the_noise() {
+    // Without a drain, one request in `noise_interval` is slow. Rounds 40 ms apart deliver slowly.
+    for (noise_interval, round_interval_us, rate, expected_extra_ratio) in [
+        (u64::MAX, 40_000, 1e6, 0.0),
+        (u64::MAX, REQUEST_INTERVAL_US, 1e6, 0.2),
+        (u64::MAX, REQUEST_INTERVAL_US, 1.7e6, 0.1),
+        (u64::MAX, REQUEST_INTERVAL_US, 2.2e6, 0.0),
+        (160, REQUEST_INTERVAL_US, 1e6, 0.2),
+        (110, REQUEST_INTERVAL_US, 1e6, 0.14),
+    ] {
+        let mut leader = Leader { round_interval_us, ..Leader::new() };
+        leader.run_for(60, false, |_, now_us| {
+            if (now_us / REQUEST_INTERVAL_US).is_multiple_of(noise_interval) { 50_000 } else { 0 }
+        });
+        leader.run_for(1, true, |_, _| 0);
+        let Leader { mut pacer, now_us, .. } = leader;
+        let normal_p99_us = pacer.normal.get_p99_us().unwrap();
+        let threshold_us = (normal_p99_us..3 * normal_p99_us).step_by(10).find(|&latency_us| {
+            pacer.rate = rate;
+            pacer.record_latency(latency_us);
+            pacer.advance_time(now_us, true);
+            pacer.rate < rate
+        });
+        let ratio = threshold_us.unwrap() as f64 / normal_p99_us as f64;
+        let extra_ratio = ratio - compute_slow_ratio(rate);
+        assert!(
+            (extra_ratio - expected_extra_ratio).abs() < 0.01,
+            "noise_interval {noise_interval}, round_interval_us {round_interval_us}, rate {rate}: {extra_ratio}"
+        );
     }
 }
 
@@ -226,7 +259,8 @@ fn latencies_of_a_fast_drain_without_a_queue_are_not_learned_as_normal() {
     let normal_p99_us = leader.pacer.normal.get_p99_us();
     leader.run_for(5, true, |_, _| 0);
     leader.has_unqueued_channel_batches = true;
-    assert_near(leader.run_for(300, false, |rate, _| compute_delay_us(rate, 250_000)), 250_000);
+    // The threshold of a fast drain allows a quarter more delay.
+    assert_near(leader.run_for(300, false, |rate, _| compute_delay_us(rate, 200_000)), 250_000);
     assert_eq!(leader.pacer.normal.get_p99_us(), normal_p99_us);
 }
 
