@@ -39,6 +39,8 @@ LEDGER_RULES = re.compile(
             "^account: the account (does not exist|is in|is closed)",
             "^bank: the account belongs to bank",
             "^bank: a search of transfers by (reference|the direction of holds) needs",
+            "^id: the transfer was not credited, so it has no return",
+            "^currency: expected the original's currency",
             "^body: FF01",
             "the body is no recovery step",
             r"floating point `\d+\.0`",
@@ -52,6 +54,8 @@ def _breaks_field_rule(case: schemathesis.Case[Any], refusal: str) -> bool:
     query = case.query or {}
     if refusal.startswith("date: it excludes from and to"):
         return "date" in query and ("from" in query or "to" in query)
+    if refusal.startswith("last_block: expected at least 1, and no first_outcome"):
+        return "last_block" in query and "first_outcome" in query
     if refusal.startswith("time_zone: expected an IANA time zone"):
         # The only real name that schemathesis sends is the description's example.
         return str(query.get("time_zone", EXAMPLE_TIME_ZONE)) != EXAMPLE_TIME_ZONE
@@ -60,10 +64,9 @@ def _breaks_field_rule(case: schemathesis.Case[Any], refusal: str) -> bool:
         return len(str(case.body["return_id"]).encode()) > MAX_RETURN_ID_BYTES
     if refusal.startswith("reference: expected 1 to 140 bytes") and "reference" in query:
         return not 1 <= len(str(query["reference"]).encode()) <= MAX_REFERENCE_BYTES
-    if refusal.startswith("id: expected a UUID"):
-        # An inferred link can take the id of an account from the reply to a status change.
-        return bool(ACCOUNT_PATTERN.fullmatch(str((case.path_parameters or {}).get("id"))))
-    return False
+    # An inferred link can take the id of an account from the reply to a status change.
+    is_account = ACCOUNT_PATTERN.fullmatch(str((case.path_parameters or {}).get("id")))
+    return refusal.startswith("id: expected a UUID") and bool(is_account)
 
 
 def _replace_accounts(value: object) -> object:
