@@ -56,10 +56,30 @@ The Python SDK against 3 replicas, with threads that each send one transfer afte
 | 4 | 2.2-2.7 | 1,214-1,294; 756-1,063 | 456-519; 406-698 |
 | 32 | 5.9-9.8 | 1,646-1,896; 667-730 | 345-461; 925-1,028 |
 
+## A drain beside queries
+
+**`reference-queries.toml` misses its ratio, and spreading did not fix that.** These runs are on an idle 32-core machine, with the spreading above, 3 million accounts and a backlog of 3.3 million per region.
+Each ran once and is valid. None had a violation, or a refused transfer or query. In the variant, a client that stays above 50 reads a second sends all of them to followers; it is not on main.
+The benchmark has 56 such clients per region, so it leaves 2,800 reads a second on the leader otherwise, besides the 3,000 resends.
+
+| Seed | Queries/s | Client | Drain | Its local p50; p99, ms | Ratio | Local p99 in a later 8 s of queries | Cores: leader; follower | Busy cores of 20; of 12 |
+|---|---|---|---|---|---|---|---|---|
+| 630 | 10,000 | As on main | Over 60 s, pacers at 83,000/s | 66; 486 | 94 | 504 ms | 3.0; 0.64 | 16; 10 |
+| 631 | 10,000 | Variant | Over 60 s | 34; 320 | 67 | 435 ms | 2.06; 0.77 | 16; 9 |
+| 633 | 5,000 | Variant | 53.7 s | | 2.02, and 2.67 in the worst 5 s | A ratio of 1.79 | | 15; 8 |
+
+In the first two the backlog was still draining at the pacer's floor in that later phase. So the guess that the earlier run was merely too long is wrong, and the guess that the leader's three HTTP threads are the limit is
+incomplete: the variant took a third of the leader's CPU time away, and the p99 stayed above 300 ms. The machine is 80% busy in both sets of cores, and the generator's own delay has a p99 of 8 to 10 ms.
+
+At 5,000 a second a leader spent, per drained transfer, 16,699 ns in its HTTP threads, 5,939 in consensus and 4,278 in lookups, and a follower 3,775, 2,091 and 2,470. A profile on a busy machine was flat: no function of the HTTP threads
+has over a tenth of their time. No pool of the request path has 16 threads, so the 16 busy cores are not such a limit.
+
+**Where a local transfer waits was not traced.** The candidates are the run queues of 21 replicas' threads, and a lock that a low-priority lookup thread holds while it is preempted. One replica
+[answers 20,000 a second](old-reads.md#on-an-idle-machine) at a ratio of 1.18 where its region has the machine to itself, so the next run belongs on separate hosts. The variant had 1,200 to 1,600 unanswered remote reads with `min_checkpoint`, against 28,
+probably because the followers' mirrors lagged more. That and the single run are why it was not adopted.
+
 ## What is left
 
-- Run `reference-queries.toml`, `old-queries.toml` and `reference.toml` on an idle machine. It is not known whether the first now finishes, or what a drain's followers add to the queries' latency.
-  `old-queries.toml` still measures one replica, through `reads_from_leader`. In a drain, a follower that is over 100 ms behind returns its reads to the leader.
 - Measure the Rust client's batch sizes on a multi-threaded runtime, the cost of the task for a lone call, and the leader's CPU time with individual receipts. `bench` disables coalescing.
 - The plain single request is unchanged, and was not profiled again.
 - The cluster tests' shared clients disable coalescing, because which calls share a request depends on timing. Under faults it is covered by the HTTP crate's tests and, through the Python SDK, the promise check.

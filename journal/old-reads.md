@@ -71,7 +71,7 @@ machine's profile, a quarter of the HTTP threads' time was in the kernel's wake-
 
 **Open: `reference-queries.toml` did not finish within 420 s,** at 22 busy cores on average, and so has no report. The same scenario without the queries took under 300 s. The likely cause, which is not confirmed:
 10,000 queries need about 3.6 cores of each leader, two of them on its 3 HTTP threads, which the live load already uses. Local latency then holds the pacer at its floor. The next steps are
-to send status reads and proofs to the followers, which [the clients now do](client-load.md), and to let a lookup thread take several jobs for each wake-up.
+to send status reads and proofs to the followers, which the clients now do [without meeting the ratio](client-load.md#a-drain-beside-queries), and to let a lookup thread take several jobs for each wake-up.
 
 In that run without the queries, the drain took 22.8 s, and:
 
