@@ -15,7 +15,7 @@ use super::sample::{SampleSource, Variant, list_variant_indexes};
 use crate::ProtocolVersion;
 
 /// The version of the latest release.
-const RELEASED_VERSION: ProtocolVersion = ProtocolVersion::V3;
+const RELEASED_VERSION: ProtocolVersion = ProtocolVersion::V4;
 const MAX_LISTED_ERRORS: usize = 30;
 
 struct Sample {
