@@ -23,7 +23,7 @@ Two regions of one replica take 130 kB compressed. A sealed log segment needs 4 
 issuances with repeated items fill one, and the set then has about 270 kB. It has no head with several
 signatures and no added replica; the test vectors have member sets and such heads.
 
-## Release 0.2.0
+## The unreleased work after 0.1
 
 The unchanged writer produced a set with almost nothing of protocol version 2. It now also records a
 return, an ISO 20022 payment, limits, a suspension, a detour setting, a cancellation whose hold is not
@@ -32,3 +32,21 @@ resolved, and an export that starts at a state root. The set has 294 kB.
 Its trust root lists the clients' keys, so new keys would not work. The set keeps those keys, and each
 run signs new certificates for them. It has no readmission, later attempt or archive; the test vectors
 have readmissions. It was written before this release's renames, and read after them.
+
+## Release 0.4.0
+
+The ordinary set adds a return, a cancellation, details, a floor, a debit scope, a suspension, a read-only credential, a threshold and an
+open approval. It has 300 kB. The records that matter most at version 4 did not fit its test, which requires two untouched snapshots and fixed
+balances in every release's set. So `0.4.0-incidents` has them: packed and compressed holds, shared leaves, release plans, an expiry, a
+state root with a backlog, a readmission with a shortfall, an epoch, a followed backup and an archive object.
+
+That set has 2.8 MB. Release plans need 50,000 holds, whose id indexes take 1.1 MB of it, because keyed hashes do not compress. A smaller
+backlog would leave out the record of every large drain. It has no alarm, declared loss or verdict; `test-vectors/released` freezes
+only their encodings.
+
+Two assumptions were wrong:
+
+- **That a set passes at any date.** With the clock two hours before the set's time, a saved statement gets 503, correctly: the region cannot
+  confirm that its period has ended. The set of 0.3.0 does the same a year before its time. The new sets are written with the clock a year back.
+- **That the test waits for a slow machine.** It took 66 s at any load, 60 s of them for a scrub pass at the default rate, within a
+  timeout of 90 s. At 8 MiB/s it takes 22 s. The scrub yields to background work, so a finished pass still implies that the start's merges are over.

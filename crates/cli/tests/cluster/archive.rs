@@ -34,7 +34,7 @@ pub async fn archive_history(
     first
 }
 
-async fn restart_with_archive(cluster: &TestCluster, destinations: &[DestinationConfig]) {
+pub async fn restart_with_archive(cluster: &TestCluster, destinations: &[DestinationConfig]) {
     let replicas = cluster.topology.list_region_replicas("sg");
     for replica in &replicas {
         let mut config = cluster.load_config(replica);
@@ -73,7 +73,7 @@ async fn write_history(
     (first, height)
 }
 
-async fn wait_until_removed(cluster: &TestCluster, height: u64) {
+pub async fn wait_until_removed(cluster: &TestCluster, height: u64) {
     let replicas = cluster.topology.list_region_replicas("sg");
     for replica in &replicas {
         wait_until("the first segment is removed", async || {
@@ -128,7 +128,7 @@ async fn check_unavailable(
     assert!(problems.concat().contains(cause), "{problems:?}");
 }
 
-fn find_first_object(directory: &Path) -> std::path::PathBuf {
+pub fn find_first_object(directory: &Path) -> std::path::PathBuf {
     let ledger = std::fs::read_dir(directory).unwrap().next().unwrap().unwrap();
     ledger.path().join("sg/blocks-00000000")
 }

@@ -5,9 +5,9 @@ mod alarms;
 mod approval;
 mod closure;
 mod declared_loss;
-mod drill;
+pub mod drill;
 mod evidence;
-mod follow;
+pub mod follow;
 mod members;
 mod receipts;
 mod surviving_disks;
@@ -96,7 +96,7 @@ fn erase_disk(cluster: &TestCluster, replica: &ReplicaName) {
 }
 
 /// Extends the backup of `sg` until it has everything that is committed now.
-async fn back_up(cluster: &TestCluster) -> Value {
+pub async fn back_up(cluster: &TestCluster) -> Value {
     back_up_region(cluster, "sg", "backup").await
 }
 

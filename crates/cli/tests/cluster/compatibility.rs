@@ -5,6 +5,7 @@
 //! keep a reader for the old format, and add a set; see `docs/contributors/testing.md`.
 
 mod archive;
+mod incidents;
 mod payments;
 mod replies;
 mod writer;
@@ -79,7 +80,7 @@ async fn history_of_release_0_1_0_is_archived_and_still_served() {
 
     let resend = cluster.send_transfer(&LOCAL.build_request()).await;
     assert_eq!((resend.status, resend.position), (original.status, original.position));
-    audit_continuation(&cluster).await;
+    audit_continuation(&cluster, "0.1.0").await;
 }
 
 #[tokio::test]
@@ -90,6 +91,11 @@ async fn release_0_2_0_is_opened_verified_and_continued() {
 #[tokio::test]
 async fn release_0_3_0_is_opened_verified_and_continued() {
     check_set("0.3.0").await;
+}
+
+#[tokio::test]
+async fn release_0_4_0_is_opened_verified_and_continued() {
+    check_set("0.4.0").await;
 }
 
 #[tokio::test]
@@ -178,7 +184,7 @@ async fn check_set(name: &str) {
     }
     continue_ledger(&cluster).await;
     activate_latest_version(&cluster, name).await;
-    audit_continuation(&cluster).await;
+    audit_continuation(&cluster, name).await;
 }
 
 /// Starts the cluster of a set after `prepare` has seen its directory. The link drops every
@@ -344,7 +350,7 @@ async fn activate_latest_version(cluster: &TestCluster, name: &str) {
 }
 
 /// Requires the new history to extend everything that was saved of the old one.
-async fn audit_continuation(cluster: &TestCluster) {
+async fn audit_continuation(cluster: &TestCluster, name: &str) {
     cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.totals["JPY"].held == "0").await;
     let online = "--cluster cluster.json --trust-root trust-root.json --timeout 60";
     cluster.run_text(&format!("audit verify-receipt saved/receipts.jsonl {online}")).await;
@@ -356,7 +362,9 @@ async fn audit_continuation(cluster: &TestCluster) {
         .iter()
         .map(|channel| json!([channel["sent_count"], channel["open_count"]]))
         .collect();
-    assert_eq!(counts, [json!([6, 0]), json!([1, 0])], "{report}");
+    // The sets from 0.4.0 on also have a cancelled hold.
+    let sent_count = if ["0.1.0", "0.2.0", "0.3.0"].contains(&name) { 6 } else { 7 };
+    assert_eq!(counts, [json!([sent_count, 0]), json!([1, 0])], "{report}");
     cluster.run_text("backup create saved/backup --region sg --timeout 60").await;
     cluster.run_text("backup verify saved/backup --trust-root trust-root.json").await;
 }

@@ -33,7 +33,7 @@ pub(super) const APPROVE: &str =
 pub(super) const READMIT: &str = "backup readmit backup --timeout 90";
 pub(super) const WATCH: &str = "audit watch --once --timeout 90 --state";
 
-pub(super) async fn lose_disks(cluster: &TestCluster) {
+pub async fn lose_disks(cluster: &TestCluster) {
     let replicas = cluster.topology.list_region_replicas("sg");
     join_all(replicas.chunks(1).map(|replica| cluster.kill_replicas(replica))).await;
     for replica in &replicas {
@@ -55,7 +55,7 @@ pub(super) async fn write_unchecked_request(cluster: &TestCluster) {
     fs::write(path, request.to_string()).unwrap();
 }
 
-pub(super) async fn readmit_region(cluster: &TestCluster, verdict: &str) {
+pub async fn readmit_region(cluster: &TestCluster, verdict: &str) {
     plan_rebuild(cluster, verdict).await;
     restore_region(cluster).await;
 }

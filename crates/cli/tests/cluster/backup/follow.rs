@@ -19,7 +19,7 @@ pub(super) fn start_follower(cluster: &TestCluster) -> Child {
     build_follower(cluster, FOLLOW).spawn().unwrap()
 }
 
-fn build_follower(cluster: &TestCluster, arguments: &str) -> Command {
+pub fn build_follower(cluster: &TestCluster, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(cluster.get_directory()).args(arguments.split(' ')).kill_on_drop(true);
     command

@@ -46,7 +46,7 @@ async fn write_set() {
     archive::pack_set(name, cluster.get_directory());
 }
 
-fn list_filler_accounts(region: &str, count: usize) -> Vec<AccountId> {
+pub fn list_filler_accounts(region: &str, count: usize) -> Vec<AccountId> {
     (0..count).map(|index| format!("{region}:4:{}", 1000 + index).into()).collect()
 }
 
@@ -73,7 +73,12 @@ fn has_sealed_segment(cluster: &TestCluster) -> bool {
 }
 
 /// The items repeat, so that they fill the log but compress well.
-async fn issue_bulk(cluster: &TestCluster, region: &str, item_count: usize, account_count: usize) {
+pub async fn issue_bulk(
+    cluster: &TestCluster,
+    region: &str,
+    item_count: usize,
+    account_count: usize,
+) {
     let accounts = list_filler_accounts(region, account_count).into_iter().cycle();
     let items = accounts.map(|account| json!({"account": account, "amount": "100000000000"}));
     let items: Vec<_> = items.take(item_count).collect();
@@ -119,11 +124,16 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         "account close sg:4:1101",
         "account redeem sg:4:1000 1 JPY",
         "admin limits set --bank 4 --max-accounts 30000",
+        "admin bank set 4 --debit-scope any",
         "admin bank suspend 5",
         "admin detour off",
+        "certificate request --client bank-1-reader --directory credentials",
+        "certificate sign credentials/bank-1-reader.csr --client bank-1-reader --authority .",
+        "admin credential issue credentials/bank-1-reader.pem --holder reports",
     ] {
         cluster.run_text(command).await;
     }
+    write_approvals(cluster).await;
     write_linked_transfers(cluster).await;
     send_payments(&[RELEASED, REFUNDED]).await;
     cluster.wait_until_final(&REFUNDED.build_request()).await;
@@ -150,9 +160,26 @@ async fn write_history(cluster: &TestCluster) -> u64 {
     checkpoint.number
 }
 
-/// Records a return, and an ISO 20022 payment.
+/// Sets a threshold, and leaves an approval unused. The currency is not that of the other writes.
+async fn write_approvals(cluster: &TestCluster) {
+    crate::credentials::create_credential(cluster, "second", "treasury").await;
+    for command in [
+        "admin credential issue second/treasury.pem --holder approver",
+        "admin approve threshold 1000 EUR --credential second",
+        "admin threshold set 1000 EUR --credential treasury",
+        "admin approve issuance sg:1:77 5000 EUR --credential second",
+    ] {
+        cluster.run_text(command).await;
+    }
+}
+
+/// Records a transfer with details and a floor, a return, and an ISO 20022 payment.
 async fn write_linked_transfers(cluster: &TestCluster) {
-    let original = RETURNED.build_request();
+    let original = TransferRequest {
+        details: Some("Miete für März\nWohnung 4".into()),
+        min_available: Some("1".into()),
+        ..RETURNED.build_request()
+    };
     assert_outcome(&cluster.send_transfer(&original).await, OutcomeStatus::Settled, None);
     let options = "--region sg --sender 4 --bank 4 --return-id case-1 --reason-code AC04";
     cluster.run_text(&format!("transfer return {} 30 JPY {options}", original.id)).await;
@@ -206,10 +233,13 @@ async fn save_replies(cluster: &TestCluster, checkpoint: u64) {
     }
     let [returned, cancelled] = [RETURNED.0, CANCELLED.0].map(Uuid::from_u128);
     for path in [
+        format!("transfers/{returned}?bank=4"),
+        format!("transfers/{returned}/proof?bank=4&checkpoint={checkpoint}"),
         format!("transfers/{returned}/returns?bank=4"),
         format!("transfers/{cancelled}?bank=4"),
         format!("accounts/{}", RETURNED.1),
         format!("transfers?account={}", RETURNED.1),
+        "transfers?bank=1&holds=outgoing".to_owned(),
         "audit-trail?kind=account_status".to_owned(),
     ] {
         record_reply("sg", &format!("/v1/{path}")).await;
