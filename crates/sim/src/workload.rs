@@ -40,11 +40,11 @@ pub(crate) fn get_bank(region: RegionId) -> BankId {
     BankId(u16::from(region.0) + 1)
 }
 
-fn create_account_id(region: RegionId, number: u64) -> AccountId {
+pub(crate) fn create_account_id(region: RegionId, number: u64) -> AccountId {
     AccountId::new(region, get_bank(region), number).expect("the parts are small")
 }
 
-fn get_currency(account: AccountId) -> Currency {
+pub(crate) fn get_currency(account: AccountId) -> Currency {
     let code = if account.number() % 6 == 5 { "JPY" } else { "EUR" };
     code.parse().expect("the code is in ISO 4217")
 }

@@ -1,30 +1,38 @@
 //! The expiry of unsent holds in an isolated region whose clocks have stepped back.
 
 use zledger_types::service::ReceiptMode;
-use zledger_types::{Amount, RegionId, Request, Transfer};
+use zledger_types::{Amount, RegionId, Request, SupplyChange, Transfer, TransferId};
 
 use super::run_script;
 use crate::Options;
 use crate::check::Verdict;
 use crate::client::Operation;
 use crate::scenario::SECOND_US;
+use crate::workload::{create_account_id, get_currency};
 use crate::world::World;
 
 const SOURCE: RegionId = RegionId(0);
 const DESTINATION: RegionId = RegionId(1);
 const HOUR_MS: u64 = 3_600_000;
 
-/// Submits one batch with a hold for each of `deadlines_ms`, and runs for 5 s.
+/// Submits one batch with a hold for each of `deadlines_ms`, and runs for 5 s. The batch funds its
+/// payer first, because the workload may have emptied any account.
 fn submit_holds(world: &mut World, deadlines_ms: &[u64]) -> Verdict {
-    let create_request = |&deadline_ms| {
+    let [account, credit_account] = [SOURCE, DESTINATION].map(|it| create_account_id(it, 0));
+    let (id, currency) = (TransferId(world.random.draw_bytes()), get_currency(account));
+    let amount = Amount::new(deadlines_ms.len() as u64).expect("`deadlines_ms` is not empty");
+    let mut requests = vec![Request::Issue(SupplyChange { id, account, amount, currency })];
+    requests.extend(deadlines_ms.iter().map(|&deadline_ms| {
         Request::Transfer(Transfer {
-            credit_account: world.draw_account(DESTINATION),
+            id: TransferId(world.random.draw_bytes()),
+            debit_account: account,
+            credit_account,
             amount: Amount::new(1).expect("1 is positive"),
+            currency,
+            reference: None,
             deadline_ms: Some(deadline_ms),
-            ..world.draw_transfer(SOURCE)
         })
-    };
-    let requests = deadlines_ms.iter().map(create_request).collect();
+    }));
     world.require_operation(SOURCE, None, Operation::Submit(requests, ReceiptMode::Shared));
     world.wait_for_replies("the holds are recorded")?;
     world.run_until(world.now_us + 5 * SECOND_US)
