@@ -88,6 +88,7 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 - [Reconciliation by bank](bank-reconciliation.md)
 - [The feed's heartbeat, and its speed in Python](feed-clients.md)
 - [What the clients trust](client-checks.md)
+- [Spreading and coalescing in the clients](client-load.md)
 - [Generated clients](generated-clients.md)
 
 ## Operations
