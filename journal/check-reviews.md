@@ -127,3 +127,5 @@ Three changes were reviewed by reading, and the first one's process test was not
 | f0ffea6a: no payment is relayed in readable form | Stricter. Both tests asserted the leak, and now assert its absence. The proof must still complete after the heal |
 | b7e7c9df: the simulator loses no region that has the only copy of a checkpoint | Fewer faults, by the checker's own chains and not by the product's word. That loss is a stated exception, and `restore.rs` has a directed test of the alarm |
 | d7671765: the simulator requires no expiry of an undecidable hold | Weaker only with stepped clocks, where it trusts the leader's lower bound, so a bound that is too low would pass. `scripts/expiry.rs` asserts both cases without that bound |
+
+4d9d89a2 funds the payer of that script, which had been drawn at random. It is as strict: the seed and the assertions are the same, and they need the hold to exist.
