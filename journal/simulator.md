@@ -181,6 +181,15 @@ In seed 15302480 with `--lose-regions true`, two disks were rolled back just aft
 restore's doubt, which the operator's model lacked. With it, the model has each of the command's reasons to doubt an intact disk. Accepting every
 unlisted loss would be simpler, but no seed would then show that an ordinary recovery needs no such option.
 
+| Commit | Seeds | Options | Failures |
+|---|---|---|---|
+| 1a3cce9f | 15303000..15304500 | | 0 |
+| adba9549 | 15305000..15306200 | | 0 |
+| adba9549 | 15310000..15310600 | `--size 3x1 --outage-hours 0 --lose-regions true` | 0 |
+| adba9549 | 15311000..15311500 | `--size 2x4 --outage-hours 0 --lose-regions true` | 0 |
+| 8d23bdea | 15320000..15321000 | | 0 |
+| 6592c938 | 15322000..15323200 | | 0 |
+
 ## The phases after the liveness phase
 
 A third of the seeds
