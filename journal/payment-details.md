@@ -78,6 +78,13 @@ one run of `reference-details.toml` with 750,000 holds and its data in memory.
 
 With details, the leader's packers take 5.5 us and its gateway's one thread 4.0, which limits the reference backlog to 26 s on that machine.
 
+## The largest lookup
+
+JSON doubles a quotation mark, a backslash, a tab and a line end, and no other control character is valid. So 8,192 transfers can have 64 MiB of
+details alone, which was the Rust client's limit for a whole reply: it dropped the reply and retried until its timeout. The limit is now 96 MiB, which
+leaves 4 KiB for each transfer's other fields. Splitting the lookup in the client would have made it two reads, and a limit in the server would
+refuse a request by data that its sender may not know.
+
 ## Not done
 
 - The drain's pacer and the 65,536 proposed holds of a channel count items, and so does the HTTP server's memory for a lookup. The pacer's floor of 50,000 a second

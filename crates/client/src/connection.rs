@@ -23,7 +23,8 @@ use tokio_rustls::TlsConnector;
 
 use crate::Error;
 
-const MAX_REPLY_BYTES: usize = 64 << 20;
+/// Exceeds the largest lookup, whose details alone can take 64 MiB after JSON escaping.
+const MAX_REPLY_BYTES: usize = 96 << 20;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 256 << 10;

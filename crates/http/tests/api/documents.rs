@@ -10,8 +10,8 @@ use zledger_client::{
 };
 use zledger_types::service::Status;
 use zledger_types::{
-    ChannelSummary, Flows, Head, Reason, Receipt, RegionId, Request, Tally, Totals, TransferProof,
-    TreeHead, encoding::Format,
+    ChannelSummary, Flows, Head, MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, Reason, Receipt, RegionId,
+    Request, Tally, Totals, TransferProof, TreeHead, encoding::Format,
 };
 
 use crate::support::{Cluster, build_transfer};
@@ -85,6 +85,23 @@ async fn full_batch_keeps_order_and_isolates_a_conflict() {
     let ids = [items[0].id, Uuid::new_v4()];
     let results = client.lookup_transfers("sg", &ids, None).await.unwrap();
     assert!(matches!(&results[..], [Some(found), None] if found.id == ids[0]));
+}
+
+/// JSON escapes each quotation mark, so the details alone take 64 MiB.
+#[tokio::test]
+async fn client_reads_a_full_lookup_of_the_largest_details() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1");
+    let request = api::TransferRequest {
+        reference: Some("\"".repeat(MAX_REFERENCE_BYTES)),
+        details: Some("\"".repeat(MAX_DETAILS_BYTES)),
+        ..build_transfer("sg:1:1", "fra:3:1")
+    };
+    client.send_transfer(&request).await.unwrap();
+    let ids = vec![request.id; api::MAX_BATCH_ITEMS];
+    let results = client.lookup_transfers("sg", &ids, None).await.unwrap();
+    let matches = results.iter().flatten().filter(|transfer| transfer.details == request.details);
+    assert_eq!(matches.count(), ids.len());
 }
 
 #[tokio::test]
