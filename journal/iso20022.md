@@ -255,6 +255,11 @@ code from `AC02` to `AC03`.
 query may quote `TxId` for a payment that is recorded under its UETR, or go to another region. The
 answer is `PDNG AG09`.
 
+## The group status below version 4
+
+A mix of `PDNG` and `RJCT` stays `PART` until version 4 is active, although nothing was accepted. `GrpSts` is neither stored nor signed, but the
+command and the Python SDK of 0.3 refuse a report with any other value for a mix, and banks may use them until the activation.
+
 ## Parsing
 
 `quick-xml` is a pull parser, so the limits on depth, elements and tag size apply before anything is

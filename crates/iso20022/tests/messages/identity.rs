@@ -67,6 +67,8 @@ fn a_duplicate_flag_counts_in_any_header() {
         (add_header(&resend, "<CpyDplct>DUPL</CpyDplct>"), true),
         (resend.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>"), true),
         (format!("<AppHdr><PssblDplct>true</PssblDplct></AppHdr>\n{resend}"), true),
+        (format!("<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>{resend}"), true),
+        (format!("<AppHdr><PssblDplct>false</PssblDplct></AppHdr>{resend}"), false),
         (add_indication("<PDIndication/>"), true),
         (add_indication(&format!("<PDIndication>\n {emissions}\n</PDIndication>")), true),
         (add_indication("<PDIndication>TRUE</PDIndication>"), true),
@@ -87,13 +89,32 @@ fn a_duplicate_flag_counts_in_any_header() {
 
 #[test]
 fn a_copy_never_pays() {
-    for code in ["COPY", "CODU"] {
+    for (code, has_envelope) in [("COPY", true), ("CODU", true), ("COPY", false), ("CODU", false)] {
         let (ledger, mut chain, original) = (Ledger::new(), Chain::default(), edit_message(&[]));
-        let copy = add_header(&original, &format!("<CpyDplct>{code}</CpyDplct>"));
+        let flag = format!("<CpyDplct>{code}</CpyDplct>");
+        let copy = match has_envelope {
+            true => add_header(&original, &flag),
+            false => format!("<AppHdr>{flag}</AppHdr>{original}"),
+        };
         assert_eq!(chain.submit_message(&ledger, &copy), "RJCT AG03");
         assert!(chain.records.is_empty());
         assert_eq!([&original, &copy].map(|it| chain.submit_message(&ledger, it)), ["ACSC"; 2]);
         assert_eq!(chain.count_settled(), 1);
+    }
+}
+
+#[test]
+fn no_element_or_text_may_follow_the_document() {
+    let message = edit_message(&[]);
+    for header in ["", "<AppHdr/>"] {
+        let parse_with_suffix = |suffix: &str| {
+            zledger_iso20022::parse_message(format!("{header}{message}{suffix}").as_bytes())
+        };
+        assert!(parse_with_suffix("\n<!-- end -->\n").is_ok());
+        for suffix in ["<AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>", "<Other/>", "<Other>", "text"]
+        {
+            assert!(parse_with_suffix(suffix).is_err(), "{header}, {suffix}");
+        }
     }
 }
 
