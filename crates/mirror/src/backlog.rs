@@ -8,17 +8,26 @@ const LARGE_BACKLOG_COUNT: u64 = 50_000;
 /// After this long, mirrors proceed although the replay continues. The backlog of four hours takes
 /// 260 s at the replay's lowest rate.
 const MAX_DEFERRAL_US: u64 = 300_000_000;
+/// For this long after a replay, the banks' feeds read its blocks from the device. Scans then get
+/// only a share of the write rate, which delays them by at most 4 s. See `journal/drain-time.md`.
+const SCAN_THROTTLE_MS: u64 = 6000;
+const THROTTLED_SCAN_COST_FACTOR: usize = 3;
 
 /// Tracks the progress of a large backlog's replay.
 pub struct BacklogMonitor {
     timer: DrainTimer,
     /// The sum of the cursors of the links that replay a large backlog, if one does.
     progress: Option<u64>,
+    scans_throttled_until_ms: u64,
 }
 
 impl Default for BacklogMonitor {
     fn default() -> Self {
-        Self { timer: DrainTimer::new(MAX_DEFERRAL_US), progress: None }
+        Self {
+            timer: DrainTimer::new(MAX_DEFERRAL_US),
+            progress: None,
+            scans_throttled_until_ms: 0,
+        }
     }
 }
 
@@ -27,8 +36,17 @@ impl BacklogMonitor {
         let peers = view.peers.iter();
         let replaying = peers.filter(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
         let cursors = replaying.map(|peer| peer.get_drain_cursor(region));
-        self.progress = cursors.reduce(u64::wrapping_add);
+        let progress = cursors.reduce(u64::wrapping_add);
+        if self.progress.is_some() && progress.is_none() {
+            self.scans_throttled_until_ms = now_ms + SCAN_THROTTLE_MS;
+        }
+        self.progress = progress;
         self.timer.observe_progress(self.progress, now_ms * 1000);
+    }
+
+    /// Returns how many times a scan's bytes count toward the write rate at `now_ms`.
+    pub fn get_scan_cost_factor(&self, now_ms: u64) -> usize {
+        if now_ms < self.scans_throttled_until_ms { THROTTLED_SCAN_COST_FACTOR } else { 1 }
     }
 
     pub fn poll_should_defer(&mut self, now_ms: u64) -> bool {

@@ -326,6 +326,7 @@ impl Mirror {
                 mirror_replica.set_valid_heights(origin, find_valid_heights(view, origin));
             }
         }
+        mirror_replica.set_scan_cost_factor(self.backlog.get_scan_cost_factor(now_ms));
         mirror_replica.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {
             let has_leader = self.leader_replica.is_some();

@@ -47,6 +47,8 @@ pub struct MirrorReplica {
     pacer: Pacer,
     /// Large merges are charged to both pacers.
     large_merge_pacer: Pacer,
+    /// How many times a scan's chunks are charged to `pacer`.
+    scan_cost_factor: usize,
     queue: VecDeque<MirrorReplicaMessage>,
     target: Option<Target>,
     /// Indexed by origin.
@@ -66,6 +68,7 @@ impl MirrorReplica {
             store,
             pacer: Pacer::default(),
             large_merge_pacer: Pacer::default(),
+            scan_cost_factor: 1,
             queue: VecDeque::new(),
             target: None,
             scans: config.genesis.region_ids().map(|_| None).collect(),
@@ -109,6 +112,10 @@ impl MirrorReplica {
 
     pub fn set_large_merge_rate(&mut self, bytes_per_second: u64) {
         self.large_merge_pacer.set_rate(bytes_per_second);
+    }
+
+    pub fn set_scan_cost_factor(&mut self, cost_factor: usize) {
+        self.scan_cost_factor = cost_factor;
     }
 
     /// Applies queued messages and then merges, as far as the pacers allow.
@@ -265,7 +272,7 @@ impl MirrorReplica {
         let is_next =
             |scan: &&mut ScanWriter| (scan.id, scan.written_count) == (chunk.scan, chunk.index);
         let Some(scan) = slot.as_mut().filter(is_next) else { return Ok(()) };
-        self.pacer.charge(&chunk.accounts);
+        self.pacer.charge_scaled(&chunk.accounts, self.scan_cost_factor);
         scan.writer.append(&chunk.accounts)?;
         scan.written_count += 1;
         scan.written_at_ms = now_ms;

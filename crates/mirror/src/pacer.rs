@@ -39,7 +39,12 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, written: &Chunk) {
+        self.charge_scaled(written, 1);
+    }
+
+    /// Charges `cost_factor` times the cost of `written`.
+    pub fn charge_scaled(&mut self, written: &Chunk, cost_factor: usize) {
         let cost = written.get_byte_count().max(written.get_account_count() * MIN_ACCOUNT_BYTES);
-        self.balance_bytes -= cost as i64;
+        self.balance_bytes -= (cost * cost_factor) as i64;
     }
 }

@@ -124,6 +124,32 @@ fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
     assert!((0..400_000).step_by(137).all(|index| cluster.verify_read(0, 2, 1, index)));
 }
 
+/// Returns the time until region 0 is current after a scan that takes several seconds. If
+/// `replay_age_ms` is set, a large replay has ended that long before the scanned changes.
+fn measure_scan_ms(replay_age_ms: Option<u64>) -> u64 {
+    let mut cluster = start_loaded_cluster(&[100, 1_000_000, 100]);
+    for replica in &mut cluster.regions[0].replicas {
+        replica.process.as_mut().unwrap().0.set_write_rate(1 << 20);
+    }
+    if let Some(replay_age_ms) = replay_age_ms {
+        let peer = &mut cluster.regions[0].view.peers[1];
+        (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
+        cluster.run_for(1000);
+        cluster.regions[0].view.peers[1].resolved_count = 1_000_000;
+        cluster.run_for(replay_age_ms);
+    }
+    cluster.signing_point(1, 1_000_000);
+    cluster.run_until_current(20_000, &[0])
+}
+
+#[test]
+fn scan_is_throttled_only_directly_after_a_replay() {
+    let durations_ms = [None, Some(0), Some(7000)].map(measure_scan_ms);
+    let [normal_ms, throttled_ms, later_ms] = durations_ms;
+    assert!((normal_ms + 2000..=normal_ms + 4000).contains(&throttled_ms), "{durations_ms:?}");
+    assert!(later_ms < normal_ms + 1000, "{durations_ms:?}");
+}
+
 #[test]
 fn large_merge_follows_its_own_rate_and_delays_no_scan() {
     let set_merge_rate = |cluster: &mut Cluster, bytes_per_second| {
