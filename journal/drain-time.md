@@ -281,6 +281,49 @@ feed reads; the mirrors' scans run at the same time. No run had the later stall 
 
 A wrong guess: that a better control law would reach 10 s. A fixed rate has no control noise at all, and breaks the limit there. The 3 ms that any drain adds to the p99 must shrink first.
 
+## The first seconds after a drain
+
+96fe9bf3, which has that pacer, on an idle 32-core machine with the scenarios' own baselines. No run had a violation. The host withheld CPU time from the last two, and a fifth run, without feed reads, timed out.
+
+| Scenario, seed | Baseline p99, ms | Drain, s | Ratio; worst 5 s | The same afterwards |
+|---|---|---|---|---|
+| `reference`, 4020, with 15 s afterwards | 4.5 | 13.75 | 1.76; 1.87 | 1.83; **2.24, 2.03 and 2.11** by region |
+| `drain-lopsided`, 4021 | | 5.92 | 1.65; 1.65 | 1.13; 1.19 |
+| `reference`, 4022, invalid | 28 | 29.25 | 2.17 | |
+| `drain-busy-refunds`, 4023, invalid | 150 | 4.46 | | |
+
+| Second after the drain of seed 4020 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Local p99, ms | 12 | 9 | 9 | 9 | 8 | 8 | 7 | 5 | 5 | 5 |
+| Busy bulk cores | 8 | 7 | 7 | 7 | 7 | 6 | 6 | 7 | 5 | 4 |
+| Read, MB/s | 170 | 200 | 210 | 210 | 210 | 130 | 40 | 10 | 10 | 20 |
+| Written, MB/s | 250 | 270 | 280 | 260 | 190 | 150 | 140 | 150 | 150 | 170 |
+
+One run of 760c9ce4 on an overloaded machine attributed the bytes by thread, from `/proc`. It had 2 x 3 replicas, 1.5 million accounts and 2 million holds each way, and its mirrors pulled instead of scanning.
+These are the sums over its replicas in the 8 s after the drain:
+
+| Work | Read, MB | Written, MB | Who waits for it |
+|---|---|---|---|
+| The leaders' indexing for a feed | 213 | 0 | The bank |
+| Every replica's mirror | 0 | 208 | Remote reads |
+| Maintenance, on every replica | 16 | 42 | Nobody |
+
+- **The reads are one pass over the drain's log and one over the outbox,** 55 B per transfer. For the reference that is 1.1 GB, which matches its 6 s.
+- **The writes above the baseline's 130 MB/s are the mirrors'.** 21 replicas at 8 MiB/s are 176 MB/s, and the excess ends when remote reads become current.
+- **A wrong guess: that followers index, flush or write snapshots in those seconds.** [The ramp](batch-drain.md#step-f-the-work-after-a-drain) already holds that work back, so hardly any work is left that nobody waits for.
+- The feed's reads cost more than the mirrors' writes: the p99 is 8 ms with the reads alone, and 9 with both. Runs without feed reads had 1.3 to 1.5.
+
+| Option | Verdict |
+|---|---|
+| **A scan gets a third of the write rate for 6 s after a drain** | Chosen. Remote reads take 4.4 to 5.1 of their 10 s, and this adds at most 4 s at any size. The mirror's simulation takes 9.5 s instead of 6.4 |
+| The same for pulls | The run above already needed 7.9 s for its remote reads, and the reference does not pull |
+| A lower rate for the whole scan | The delay would grow with the scan's size |
+| Pacing the indexing for a feed | It has the larger effect, but a feed has taken 9.1 of its 10 s |
+| The leader keeps its cached backlog until the index has passed it | It would halve the reads, but holds 200 MB longer, and a replica peaks at 1.87 of 2 GiB |
+
+Only the first was built. By calculation it lowers the p99 of those seconds from 9 to about 8.3 ms, and remote reads are current after 8 to 9 s. That is a small margin for both limits, and it does not explain
+the first second's 12 ms, where the earlier runs had 7 to 9.
+
 ## The figures of 7e2570a1
 
 `reference.toml` on an idle machine. All runs are valid, and none had a violation.
