@@ -69,6 +69,17 @@ alone, writes what concerns the others to files, and a second phase compares tho
 - The saved state is deleted once there is a result. Otherwise a second run on an edited export would
   resume at the end and pass.
 
+## A rollback in another party's export
+
+With each `start_height` of the manifest set to 0, `replay` passed an export in which the others had recorded lost heads of a region, and
+named none of them. It now raises `start_height` to the height in the start statement, which the nonce of the region's
+statement covers, so that edit gives a `rollback` again. `lowered_start_height_does_not_hide_a_rollback` failed before.
+
+The exporter can also delete the start statements, or take them early. Its export then equals an honest one in which that region was read
+first, so no offline check can tell them apart. `replay` now names the highest head of each region that it could not compare;
+`heads_above_the_export_of_their_region_are_reported_as_not_verified` failed before. It still exits with 0. Failing instead was not built,
+because an honest export under traffic can have such heads too.
+
 ## Measurements
 
 A release build on 32 cores with a load average of 90 to 110 from other work, so wall times are noisy.

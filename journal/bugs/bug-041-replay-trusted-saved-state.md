@@ -20,5 +20,4 @@ supplier can compute it. Bytes after the manifest's `byte_count` are now an erro
 **Cost.** Each save reads the blocks and spill files since the last one, and a resumption reads all before it.
 That was not measured. An interrupted replay of 0.2.0 starts again.
 
-**Limit.** No region signs `start_height`. Lowering it turns a rollback into `unmatched` steps. Such an export
-equals an honest one in which that region was read earlier, so only a live check can tell them apart.
+**Limit.** An exporter can still [hide a rollback](../audit.md#a-rollback-in-another-partys-export), which only a live check finds.

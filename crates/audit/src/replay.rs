@@ -125,6 +125,10 @@ pub struct RegionSummary {
     pub root_count: u64,
     /// The block of the last of them.
     pub last_root_height: Option<u64>,
+    /// The height of its highest head that another region has recorded and that is above `height`.
+    /// The region has either committed those blocks after its export or lost them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unverified_head_height: Option<u64>,
 }
 
 /// The reason why the replay of one region stopped.
@@ -153,9 +157,11 @@ pub fn replay_export(
     options: &ReplayOptions,
     report_progress: impl Fn(u64, u64) -> ControlFlow<()> + Sync,
 ) -> Result<ReplayReport> {
-    let (manifest, statements) = Manifest::load(&Manifest::get_path(directory), genesis)?;
+    let (mut manifest, statements) = Manifest::load(&Manifest::get_path(directory), genesis)?;
     let has_unfinished_extension = Manifest::get_extension_path(directory).try_exists()?;
     let statements = list_complete_statements(directory, genesis, &manifest, statements)?;
+    let starts = StartStatements::load(directory, &statements);
+    starts.raise_start_heights(&mut manifest, &statements);
     let tables = Tables::create(&options.tables)?;
     let mut omissions = Vec::new();
     for (name, omission) in &manifest.omissions {
@@ -211,7 +217,7 @@ pub fn replay_export(
             it.kind != FindingKind::RuleViolation || !it.accuses_region(genesis, region)
         });
     }
-    let starts = StartStatements::load(directory, &statements);
+    let unverified_head_heights = Vec::from_iter(genesis.region_ids().map(|_| AtomicU64::new(0)));
     let checks = CrossChecks {
         genesis,
         manifest: &manifest,
@@ -219,6 +225,7 @@ pub fn replay_export(
         regions: &regions,
         forked_regions,
         incidents: &[],
+        unverified_head_heights: &unverified_head_heights,
     };
     // Evidence comes first, because it explains what the other regions have recorded.
     let (proven, unverified): (Vec<_>, Vec<_>) =
@@ -242,6 +249,8 @@ pub fn replay_export(
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
         report.event_count += event_count;
         let roots = &state.machine.roots;
+        let unverified_height =
+            unverified_head_heights[state.machine.region.index()].load(Ordering::Relaxed);
         let summary = RegionSummary {
             height,
             event_count,
@@ -249,6 +258,7 @@ pub fn replay_export(
             start_root_height: Some(roots.start_height).filter(|&height| height > 0),
             root_count: roots.verified_count,
             last_root_height: roots.verified_height,
+            unverified_head_height: Some(unverified_height).filter(|&height| height > 0),
         };
         report.regions.insert(state.export.region, summary);
     }

@@ -10,7 +10,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Hash, SignedTreeHead, TreeHead};
 
 use crate::readable::{decode_evidence, encode_base64};
-use crate::{Challenge, SignedCommitment};
+use crate::{Challenge, Manifest, SignedCommitment};
 
 const FILE_NAME: &str = "start-statements.json";
 const PREVIOUS_FILE_NAME: &str = "previous-start-statements.json";
@@ -55,6 +55,23 @@ impl StartStatements {
         let commitments =
             self.0.iter().map(|it| SignedCommitment::Statement(*it).compute_hash()).collect();
         Challenge { salt: Hash::default(), commitments }
+    }
+
+    /// Raises the unsigned `start_height` in `manifest` to the height of the region's start statement,
+    /// for each of `manifest_statements` whose nonce covers these statements.
+    pub fn raise_start_heights(
+        &self,
+        manifest: &mut Manifest,
+        manifest_statements: &[SignedTreeHead],
+    ) {
+        let nonce = self.create_challenge().compute_hash();
+        for signed in manifest_statements.iter().filter(|it| it.statement.nonce == nonce) {
+            let region = signed.statement.region;
+            if let Some(start) = self.0.iter().find(|it| it.statement.region == region) {
+                let export = &mut manifest.regions[region.index()];
+                export.start_height = export.start_height.max(start.statement.blocks.size);
+            }
+        }
     }
 
     pub fn contains_tree(&self, blocks: TreeHead) -> bool {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::Serialize;
 use zledger_types::encoding::Format;
@@ -51,6 +52,8 @@ pub struct CrossChecks<'a> {
     /// The regions with two chains of member sets, of which `genesis` has one.
     pub forked_regions: BTreeSet<RegionId>,
     pub incidents: &'a [IncidentReport],
+    /// Gets the height of each region's highest recorded head that is above its export, or stays 0.
+    pub unverified_head_heights: &'a [AtomicU64],
 }
 
 impl CrossChecks<'_> {
@@ -415,6 +418,7 @@ impl CrossChecks<'_> {
             _ if is_lost || (1..=start_height).contains(&height) => return Ok(None),
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
             None if recorded_at > self.get_replay(recorder).state.export.start_height => {
+                self.unverified_head_heights[origin.index()].fetch_max(height, Ordering::Relaxed);
                 return Ok(None);
             }
             None => (FindingKind::Rollback, "its chain ends before that"),

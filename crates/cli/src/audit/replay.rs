@@ -156,6 +156,15 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
     for (currency, amount) in &report.shortfalls {
         writeln!(output, "shortfall: {amount} {currency}")?;
     }
+    for (name, region) in &report.regions {
+        if let Some(height) = region.unverified_head_height {
+            writeln!(
+                output,
+                "not verified: whether {name} still has its head at height {height}, which is \
+                 above its export; run `audit watch`"
+            )?;
+        }
+    }
     if report.has_unfinished_extension {
         writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
     }

@@ -944,3 +944,39 @@ fn shared_leaves_are_replayed_only_as_whole_batches() {
     let run = export_and_replay(chains);
     assert!(run.stdout.contains("not a whole batch of one source"), "{run:?}");
 }
+
+/// Exports a ledger whose `fra` is rolled back, and sets each `start_height` of the manifest to 0.
+fn export_rollback_with_zero_start_heights() -> Servers {
+    let mut chains = execute_rounds(8);
+    chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_success();
+    edit_file(&servers, "export/manifest.json", |bytes| {
+        let mut manifest: Value = serde_json::from_slice(bytes).unwrap();
+        for region in manifest["regions"].as_array_mut().unwrap() {
+            region["start_height"] = 0.into();
+        }
+        *bytes = manifest.to_string().into();
+    });
+    servers
+}
+
+#[test]
+fn lowered_start_height_does_not_hide_a_rollback() {
+    let run = export_rollback_with_zero_start_heights().run_audit(REPLAY);
+    run.expect_findings(&["fra"], "rollback", "its chain ends before");
+}
+
+/// Without its start statements, the export equals an honest one that read `fra` first.
+#[test]
+fn heads_above_the_export_of_their_region_are_reported_as_not_verified() {
+    let servers = export_rollback_with_zero_start_heights();
+    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
+    let height = execute_rounds(8)[FRA.index()].head.as_ref().unwrap().head.height();
+    let report = servers.run_audit(REPLAY).expect_success();
+    let heights = ["sg", "fra", "va"].map(|it| &report["regions"][it]["unverified_head_height"]);
+    assert_eq!(heights, [&Value::Null, &json!(height), &Value::Null]);
+    let run = servers.run_audit_as_text(REPLAY);
+    let expected = format!("not verified: whether fra still has its head at height {height}");
+    assert!(run.stdout.contains(&expected), "{run:?}");
+}
