@@ -95,7 +95,9 @@ markers, and the lookups of what earlier releases paid.
 | Rows with ids | Also record a content marker | Not built. Their ids already identify them, and each import would add a rejection to the feed |
 
 What remains is the contract: a file that differs from a paid one is paid in full under a new label. Only
-`--total` detects `net 1,250.50` in a row that omits a cell, because its bytes are also a valid row.
+`--total` detects `net 1,250.50` in a row that omits a cell, because its bytes are also a valid row. Likewise, a file that has
+lost whole rows, or the end of its last reference, has the bytes of a valid shorter file. Only a control total detects the first, and only
+refusing every file that ends in a reference without a line end would prevent the second.
 
 A test with the released binaries found three errors in this design. The search for equal debits does not replace the
 spellings: a file of 0.1.0 whose references had all changed was paid under its label in another case, which 0.3.0

@@ -191,7 +191,10 @@ reply said only "has not answered", and now names the alarm and the scope `home`
 
 Against 0.3.0, the import is 2,199 lines shorter and the identity code 1,121, which includes its lookups across regions. Without
 unit tests that is 1,746 and 1,128, or 126 short of the goal of 3,000: the spellings of old labels and those lookups had to
-come back, because deleting them paid twice.
+come back, because deleting them paid twice. A later count, at e7443d03, gave 2,163 for the import and 989 for the identity code, or 1,712
+and 970 without unit tests. It took `client/import*` of the CLI, and these with their predecessors: the HTTP routes `payments` and `queries`,
+`history/payments`, `payment_key`, and the modules `canonical_form`, `digest`, `identification`, `identity`, `instruction`, `known_transfers`,
+`payment`, `previous_release`, `query_fields`, `routing`, `status_query` and `summary`.
 
 ## Forged cancellations
 

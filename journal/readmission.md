@@ -206,6 +206,7 @@ once all regions without an alarm have. One region's word must not stop another'
 
 A partial declaration is an open bug. The returning region has no alarm, but the declaring one accepts none of its heads, so it gets no
 further checkpoint. Stopping it on one region's word breaks the rule above, and withdrawing a declaration needs a command and a model of its own.
+Neither was tried. The bug stops holds and checkpoints, and a readmission from the region's own disk ends it without a loss.
 
 ## Two regions that are lost together
 

@@ -26,7 +26,8 @@ keeps the report until it knows a leader or restarts. The tests are
 **Still open.** The hosts elect a leader if their logs have an earlier restore, or if no restored voter has answered
 since they started.
 In a partition no fix is possible, because their inputs are those of an ordinary majority.
-`proven_majority_of_a_lost_configuration_elects_no_leader_in_a_partition` is expected to fail.
+`proven_majority_of_a_lost_configuration_elects_no_leader_in_a_partition` was expected to fail, and was deleted with that rule when
+[epochs](../epochs.md#limits) replaced it. The case is now an [exception](../../docs/guarantees.md#exceptions) to the fault model.
 
 **Cost.** If an operator abandons a restore that has served, and resumes from the old disks, a restored host that has
 answered blocks their election until it is stopped and the others are restarted or attested.

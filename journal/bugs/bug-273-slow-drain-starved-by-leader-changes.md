@@ -5,7 +5,7 @@
 **Symptom.** Under `admin drain slow 16`, with the leader replaced about once a second, nothing was credited in 90 s.
 
 **Cause.** A parcel of up to 256 transfers is indivisible, and each leader's allowance began at 0. So a term had to last
-256 divided by the rate, in seconds. The lead also suspected an excess. There was none: a new leader had less allowance, never more.
+256 divided by the rate, in seconds. An excess was also suspected. There was none: a new leader had less allowance, never more.
 
 **Fix.** Every replica notes, at each seal, since which ledger time a limited channel has delivered nothing under its present limit.
 A new leader starts with the allowance of that time, up to the bucket's capacity. Starting with a full bucket was

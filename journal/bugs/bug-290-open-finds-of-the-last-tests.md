@@ -1,7 +1,7 @@
 # Bug 290: open finds of the last independent tests
 
 **Found by** independent tests of imports, clocks and storage, on real processes of commit 0f25c36. No fix was tried, for lack
-of time. The README lists each, and names the two that have a test.
+of time. The README of 0.3.0 listed each, and named the two that had a test.
 
 | Find | Cause, as far as the finder traced it |
 |---|---|

@@ -169,7 +169,7 @@ async fn truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid
     assert!(count_events(&format!("{block}-6")).await.unwrap_err().has_code(ProblemCode::NotFound));
 }
 
-/// A known issue: the result is the valid cursor of another event, as earlier releases issued it.
+/// An old record: the result is the valid cursor of another event, as earlier releases issued it.
 #[tokio::test]
 #[should_panic(expected = "the truncated cursor repeats events")]
 async fn earlier_release_cursor_that_is_truncated_within_its_block_is_refused() {

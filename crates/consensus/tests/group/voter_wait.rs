@@ -60,7 +60,7 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
     }
 }
 
-/// A known issue: the member is indistinguishable from one that was only paused.
+/// Outside the fault model: the member is indistinguishable from one that was only paused.
 #[test]
 #[should_panic(expected = "a committed entry is lost")]
 fn member_resumed_from_a_memory_snapshot_loses_no_entry() {

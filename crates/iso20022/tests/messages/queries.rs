@@ -72,14 +72,14 @@ fn a_query_is_compared_with_the_date_of_a_version_2_payment() {
     assert_eq!([1, 4].map(query_version_2_payment), ["ACSC", "PDNG NARR"]);
 }
 
-/// A known issue: only version 3 keeps the date, and the record is the same for both dates.
+/// An old record: only version 3 keeps the date, and the record is the same for both dates.
 #[test]
 #[should_panic(expected = "the answer is about another payment")]
 fn a_query_is_compared_with_a_date_that_had_begun_before_a_version_2_payment() {
     assert_ne!(query_version_2_payment(2), "ACSC", "the answer is about another payment");
 }
 
-/// A known issue: a summary has no trace of `InstrId`, so this equals the query for the paid one.
+/// An old record: a summary has no trace of `InstrId`, so this equals the query for the paid one.
 #[test]
 #[should_panic(expected = "the answer is about another payment")]
 fn a_query_is_compared_with_the_instruction_id_of_a_version_1_payment() {

@@ -276,7 +276,7 @@ fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
     );
 }
 
-/// A known issue: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.
+/// An old record: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.
 #[test]
 #[should_panic(expected = "OrgnlTxId differs from the receipt")]
 fn a_report_of_release_0_2_about_another_transaction_id_verifies() {

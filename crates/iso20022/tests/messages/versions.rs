@@ -229,7 +229,7 @@ fn later_versions_tell_payments_apart_by_their_second_id() {
     }
 }
 
-/// A known issue: a summary has no trace of the `TxId` beside a UETR.
+/// An old record: a summary has no trace of the `TxId` beside a UETR.
 #[test]
 #[should_panic(expected = "an unpaid payment is reported as settled")]
 fn an_earlier_summary_tells_payments_apart_by_their_second_id() {

@@ -237,7 +237,7 @@ async fn edited_file_is_refused_under_another_spelling_of_a_label_without_a_mark
     assert_imported(&cluster, EDITED_ROW, &["--label=Payroll April"]);
 }
 
-/// A known issue: release 0.1.0 recorded only hashes of a label, and no list has all its spellings.
+/// An old record: release 0.1.0 recorded only hashes of a label, and no list has all its spellings.
 #[tokio::test]
 #[should_panic(expected = "the edited row is paid again")]
 async fn edited_file_is_refused_under_any_spelling_of_a_label_without_a_marker() {
@@ -247,7 +247,7 @@ async fn edited_file_is_refused_under_any_spelling_of_a_label_without_a_marker()
     assert_eq!(cluster.get_balances("sg:2:71").await, (1, 0), "the edited row is paid again");
 }
 
-/// A known issue: release 0.2.0 hashed most invisible characters into a marker's id.
+/// An old record: release 0.2.0 hashed most invisible characters into a marker's id.
 #[tokio::test]
 #[should_panic(expected = "the edited row is paid again")]
 async fn edited_file_is_refused_under_an_unfolded_label_with_any_invisible_character() {
