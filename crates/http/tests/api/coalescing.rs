@@ -75,11 +75,13 @@ async fn throttled_batch_delays_only_the_call_that_is_throttled_alone() {
     assert_eq!(cluster.lock_state("sg").submissions, [0; 5]);
 }
 
-/// Has large batches refused at the same moment, so that their penalties add up on a slow machine too.
+/// Has batches refused at the same moment. Each uses a fixed CPU time, which incurs the maximum
+/// penalty of 1 s, so the debt is at least `BATCH_COUNT` seconds at any CPU speed.
 async fn incur_cpu_debt(cluster: &Cluster) {
     const BATCH_COUNT: usize = 20;
-    let (client, batch) = (cluster.create_client("bank-1"), build_transfers(8192));
+    let (client, batch) = (cluster.create_client("bank-1"), build_transfers(2));
     let client = client.pin_replica("sg", 0).unwrap();
+    cluster.lock_state("sg").submission_cpu_time = Duration::from_millis(50);
     cluster.lock_state("sg").blocked_bank.send_replace(Some(BankId(1)));
     let refuse_batches = async {
         while cluster.lock_state("sg").submissions.len() < BATCH_COUNT {
@@ -87,6 +89,7 @@ async fn incur_cpu_debt(cluster: &Cluster) {
         }
         let mut state = cluster.lock_state("sg");
         state.submissions.clear();
+        state.submission_cpu_time = Duration::ZERO;
         state.failures.extend(vec![ServiceError::Overloaded("cause".into()); BATCH_COUNT]);
         state.blocked_bank.send_replace(None);
     };

@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use zledger_http::Backend;
 use zledger_types::service::{
@@ -45,6 +46,8 @@ pub struct RegionState {
     pub isolated_replica: Option<u8>,
     /// How long each submission takes.
     pub submission_delay: std::time::Duration,
+    /// The CPU time that each submission uses before it waits.
+    pub submission_cpu_time: std::time::Duration,
     /// While this is set, its bank's submissions wait.
     pub blocked_bank: watch::Sender<Option<BankId>>,
     /// If set, every proof is of this transfer instead of the requested one.
@@ -256,6 +259,8 @@ impl Backend for MemoryBackend {
         requests: Vec<Request>,
         _: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
+        let cpu_time = self.lock_state().submission_cpu_time;
+        use_cpu_time(cpu_time);
         self.lock_state().submissions.push(self.signer.replica);
         let mut blocked_bank = self.lock_state().blocked_bank.subscribe();
         if let Some(key) = requests[0].get_key() {
@@ -510,6 +515,12 @@ impl Backend for MemoryBackend {
     ) -> Result<StatementPage, ServiceError> {
         Err(ServiceError::NotFound("this backend records no activity".into()))
     }
+}
+
+/// Spins on the clock that the server's CPU budget reads.
+fn use_cpu_time(duration: std::time::Duration) {
+    let end_time = clock_gettime(ClockId::ThreadCPUTime) + duration.try_into().unwrap();
+    while clock_gettime(ClockId::ThreadCPUTime) < end_time {}
 }
 
 fn get_position(log_index: usize) -> Position {
