@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use zledger_consensus::Entry;
 use zledger_merkle::MemoryTree;
 use zledger_state::{Ledger, MemoryOutbox};
 use zledger_types::encoding::Format;
@@ -20,6 +21,8 @@ pub struct Chain {
     pub genesis: Arc<Genesis>,
     pub region: RegionId,
     pub blocks: Vec<ExportedBlock<'static>>,
+    /// The log entries that were executed.
+    pub entries: Vec<Entry>,
     pub checkpoints: Vec<Checkpoint>,
     pub head: Option<Arc<CertifiedHead>>,
 }
@@ -206,6 +209,8 @@ struct ExecutingRegion {
 impl ExecutingRegion {
     fn execute_block(&mut self, block: &Block) {
         let execution = self.ledger.execute(block, &mut self.outbox).unwrap();
+        let (index, payload) = (execution.header.height, block.encode().into());
+        self.chain.entries.push(Entry { index, term: 1, context: Default::default(), payload });
         let events = execution.results.list_proven_events(block, 0..u32::MAX);
         let events = events.into_iter().map(Event::into_owned).collect();
         self.chain.blocks.push(ExportedBlock { header: execution.header, events });
@@ -248,8 +253,9 @@ pub fn execute_edited_rounds(
     edit: impl Fn(RegionId, u8, &mut Block),
 ) -> Vec<Chain> {
     let create_region = |region| {
-        let (blocks, checkpoints) = Default::default();
-        let chain = Chain { genesis: genesis.clone(), region, blocks, checkpoints, head: None };
+        let (blocks, entries, checkpoints) = Default::default();
+        let chain =
+            Chain { genesis: genesis.clone(), region, blocks, entries, checkpoints, head: None };
         ExecutingRegion {
             ledger: Ledger::new(genesis.clone(), region),
             outbox: MemoryOutbox::default(),
@@ -282,6 +288,15 @@ pub fn execute_edited_rounds(
         }
     }
     regions.into_iter().map(|region| region.chain).collect()
+}
+
+/// Makes `block` activate version 4 if it has the requests of round 1.
+pub fn activate_version_4(round: u8, block: &mut Block) {
+    if round == 1 && !block.requests.is_empty() {
+        let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+        let (id, operator) = (TransferId([0xee; 16]), Default::default());
+        block.requests.insert(0, Request::Administer(AdminRequest { id, operator, action }.into()));
+    }
 }
 
 /// Returns a history that is the honest one until `sg` changes the first transfer of round 5 from

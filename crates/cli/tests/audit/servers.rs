@@ -16,12 +16,13 @@ use zledger_config::{
 };
 use zledger_http::{Backend, ServeOptions, serve};
 use zledger_merkle::{compute_tree_head, prove_inclusion};
+use zledger_replica::LogPage;
 use zledger_types::encoding::Format;
 use zledger_types::service::{
-    Acknowledgement, AuditRecord, BankReport, FeedPage, FlowReport, HoldPeriod, ListPage,
-    ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode, RemoteAccount, ReplicaStatus,
-    ServiceError, StatementCursor, StatementPage, StatementQuery, Status, StorageStatus,
-    TransferRecord,
+    Acknowledgement, AuditRecord, BankReport, ChannelTraffic, EvidencePage, FeedPage, FlowReport,
+    HoldPeriod, ListPage, ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode,
+    RemoteAccount, ReplicaStatus, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    Status, StorageStatus, TransferRecord,
 };
 use zledger_types::*;
 
@@ -43,6 +44,8 @@ pub struct Served {
     pub max_page_start: u64,
     /// Replaces the nonce of each statement.
     pub fixed_nonce: Option<Hash>,
+    /// Whether the replica answers the reads of settings and checkpoints, as a readmission requires.
+    pub serves_readmission: bool,
 }
 
 impl Served {
@@ -56,6 +59,7 @@ impl Served {
             max_proof_length,
             max_page_start,
             fixed_nonce: None,
+            serves_readmission: false,
         }
     }
 
@@ -125,7 +129,11 @@ impl Backend for ChainBackend {
     }
 
     async fn read_settings(&self) -> Answer<zledger_types::service::RegionSettings> {
-        refuse_request()
+        if self.lock_served().serves_readmission {
+            Ok(Default::default())
+        } else {
+            refuse_request()
+        }
     }
 
     async fn read_command(&self, _: TransferId) -> Answer<Option<zledger_types::AdminAction>> {
@@ -136,16 +144,19 @@ impl Backend for ChainBackend {
         Err(ServiceError::NotFound("this server retains no state".into()))
     }
 
-    async fn read_log(&self, _: RangeInclusive<u64>) -> Answer<Vec<u8>> {
-        refuse_request()
+    async fn read_log(&self, heights: RangeInclusive<u64>) -> Answer<Vec<u8>> {
+        let mut entries = self.lock_served().chain.entries.clone();
+        entries.retain(|entry| heights.contains(&entry.index));
+        Ok(LogPage(entries).encode())
     }
 
+    /// Serves one page without traffic or recorded heads.
     async fn read_channel_evidence(
         &self,
         _: RegionId,
         _: zledger_types::service::EvidenceQuery,
-    ) -> Answer<zledger_types::service::EvidencePage> {
-        refuse_request()
+    ) -> Answer<EvidencePage> {
+        Ok(EvidencePage::Blocks(ChannelTraffic { first_height: 1, ..Default::default() }))
     }
 
     async fn read_recorded_heads(&self) -> Answer<zledger_types::Cut> {
@@ -297,8 +308,17 @@ impl Backend for ChainBackend {
         Ok(PublishedProof { proof, root, unavailable_regions: Vec::new() })
     }
 
-    async fn read_checkpoint(&self, _: Option<u64>) -> Answer<PublishedCheckpoint> {
-        refuse_request()
+    async fn read_checkpoint(&self, number: Option<u64>) -> Answer<PublishedCheckpoint> {
+        let Served { ref chain, serves_readmission: true, .. } = *self.lock_served() else {
+            return refuse_request();
+        };
+        let number = number.unwrap_or(chain.checkpoints.len() as u64);
+        let checkpoint = chain.checkpoints.iter().find(|it| it.number == number).cloned();
+        let checkpoint =
+            checkpoint.ok_or_else(|| ServiceError::NotFound(format!("no checkpoint {number}")))?;
+        let Ok(TreeHead { root, .. }) =
+            compute_tree_head(&chain.build_tree(AuditTree::Checkpoints), number);
+        Ok(PublishedCheckpoint { checkpoint, root, note: String::new() })
     }
 
     fn get_membership(&self) -> Arc<Membership> {
@@ -458,7 +478,8 @@ impl Servers {
         let (ca, server) = (get_credential("ca"), get_credential("server"));
         let authority = CertificateAuthority::create(&ca).unwrap();
         authority.issue_replica("sg", 0, &["127.0.0.1"], &server).unwrap();
-        let credentials = [Principal::Auditor, Principal::Bank(BankId(1))].map(|principal| {
+        let principals = [Principal::Auditor, Principal::Operator, Principal::Bank(BankId(1))];
+        let credentials = principals.map(|principal| {
             let name = get_credential_name(principal);
             authority.issue_client(principal, &get_credential(&name)).unwrap();
             (name.clone(), get_credential(&name))
