@@ -123,10 +123,23 @@ mod tests {
 
     use super::*;
 
+    /// Returns a reading during which no thread wrote, started or exited. A reading is not atomic,
+    /// so a concurrent write by another test could be in `total`, and not in its thread's counter.
+    fn read_consistent_counters() -> ProcessCounters {
+        let read_counters = || ProcessCounters::read_files(std::process::id()).unwrap();
+        loop {
+            let (earlier, later) = (read_counters(), read_counters());
+            if earlier.total.write_call_bytes == later.total.write_call_bytes
+                && earlier.threads.keys().eq(later.threads.keys())
+            {
+                return later;
+            }
+        }
+    }
+
     #[test]
     fn usage_belongs_to_the_thread_that_caused_it_or_to_the_exited_ones() {
         const SIZE: usize = 3 << 20;
-        let read_counters = || ProcessCounters::read_files(std::process::id()).unwrap();
         let barrier = Barrier::new(2);
         let write_twice = || {
             let mut file = tempfile::tempfile().unwrap();
@@ -136,12 +149,12 @@ mod tests {
                 barrier.wait();
             }
         };
-        let first = read_counters();
+        let first = read_consistent_counters();
         let second = thread::scope(|scope| {
             let builder = thread::Builder::new().name("counted".into());
             let thread = builder.spawn_scoped(scope, write_twice).unwrap();
             barrier.wait();
-            let second = read_counters();
+            let second = read_consistent_counters();
             (0..3).for_each(|_| _ = barrier.wait());
             thread.join().unwrap();
             second
@@ -150,7 +163,8 @@ mod tests {
         assert!(usage.write_call_bytes == SIZE as f64 && usage.cpu_ns > 0.0, "{usage:?}");
         // The kernel removes a thread from `/proc` shortly after it is joined.
         let is_listed = |it: &ProcessCounters| it.threads.keys().any(|(_, name)| name == "counted");
-        let third = std::iter::repeat_with(read_counters).find(|it| !is_listed(it)).unwrap();
+        let third =
+            std::iter::repeat_with(read_consistent_counters).find(|it| !is_listed(it)).unwrap();
         let usage = third.subtract_earlier(&second)[EXITED_THREADS];
         assert!(usage.write_call_bytes >= SIZE as f64, "{usage:?}");
     }
