@@ -197,3 +197,10 @@ ratio of 2.0, from few seconds, so **these runs do not show that the ratio holds
 
 The 2.95 of b2cb8cb remains unexplained, because that run's samples were not available. Run 907 shows that a client with 13% over a drain can give
 such a ratio, but it did so in all three regions.
+
+## Release 0.4
+
+**The question, written before the run.** On one 32-core machine the reference drains in about 14 s, because the pacers hold the p99 under twice its baseline
+while 21 replicas share one device and its cores ([drain-time.md](drain-time.md)). Does it drain in 10 s, at a ratio under 2, when each replica has its own
+disk and 8 cores? One machine cannot separate the ledger's own disturbance from that of its neighbours. The smallest cluster that answers it is the target's
+layout: 21 machines of 8 cores, and one for the load.
