@@ -415,3 +415,17 @@ violations that buried the real ones. Checks that need the model are now `unknow
 [check-promises-version-3.diff](check-promises-version-3.diff) teaches the external `check_promises.py` the new
 formats. Independent tests wrote it. On commit e916f39, two histories with 580,000 operations passed all 30
 checks, and all 54 planted violations were detected.
+
+## A transfer to a starved replica aborted a soak
+
+A soak (seed 9110, on an overloaded machine) aborted at 1,180 s, and the message was lost in a nested exception group.
+The target of `transfer-leadership` had restarted 1.6 s earlier and had replayed 10,000 blocks. It led for 25 ms, and
+handed over with the cause `Starved`, the only such handover of the run. The command fails after 10 s unless one of its
+polls sees the target lead. A follower that was stopped for 25 of every 29 ms reproduced the handover, but the command still
+saw it lead. With the command paused too, it failed with `after 10s, the leader of va is Some(0)`, and a retry succeeded.
+
+The checker now retries that error at most twice, each time only if the target has logged a new `Starved` handover.
+Accepting the failure without a retry would skip the resends that a wiped replica must answer as the leader.
+
+Two points remain open. The log does not show whether the replica lacked CPU time or its replay delayed its polls, since
+the meter counts both. And a new leader compares itself only with the followers that have reported in its term, which may be one.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import tomllib
@@ -24,10 +25,18 @@ ADMIN_TIMEOUT_SECONDS = 30
 CLOCK_SHIM = Path(__file__).parents[3] / "crates/cli/tests/cluster/clocks/shim.c"
 # Stands in for `zledger server --config FILE`, so that each replica has its own release.
 LAUNCHER = '#!/bin/sh\nexec "${3%/*}/zledger" "$@"\n'
+STARVED_HANDOVER_PATTERN = re.compile(rb"handed over the leadership successor=\d+ cause=Starved\n")
 
 
 class ClusterError(Exception):
     """A `zledger` command failed, or the cluster did not make progress."""
+
+
+def list_error_messages(error: BaseException) -> list[str]:
+    """Return the message of each exception in `error`, which may be a nested exception group."""
+    if isinstance(error, BaseExceptionGroup):
+        return [message for nested in error.exceptions for message in list_error_messages(nested)]
+    return [str(error)]
 
 
 def format_load() -> str:
@@ -136,8 +145,14 @@ class Cluster:
 
     def count_installations(self, region: str, replica: int) -> int:
         """Return how many snapshots a replica has installed. Only its log shows that."""
-        log = self._get_replica_directory(region, replica) / "server.log"
-        return log.read_bytes().count(b"installed a snapshot")
+        return self._read_log(region, replica).count(b"installed a snapshot")
+
+    def count_starved_handovers(self, region: str, replica: int) -> int:
+        """Return how often a replica has handed over the leadership with the cause `Starved`."""
+        return len(STARVED_HANDOVER_PATTERN.findall(self._read_log(region, replica)))
+
+    def _read_log(self, region: str, replica: int) -> bytes:
+        return (self._get_replica_directory(region, replica) / "server.log").read_bytes()
 
     def _get_replica_directory(self, region: str, replica: int) -> Path:
         return self.directory / "replicas" / f"{region}-{replica}"

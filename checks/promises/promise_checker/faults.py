@@ -25,6 +25,7 @@ PROGRESS_TIMEOUT_SECONDS = 60
 # After a timeout, which fails the run, waiting this long tells a slow replica from a stuck one.
 LATE_PROGRESS_SECONDS = 240
 PROBE_TIMEOUT_SECONDS = 1
+MAX_LEADERSHIP_TRANSFER_RETRIES = 2
 
 Episode: TypeAlias = Callable[[list[int]], Awaitable[None]]
 
@@ -57,6 +58,27 @@ class Injector:
         start = self.client.get_time()
         await self.cluster.administer(*arguments)
         self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
+
+    async def transfer_leadership(self, region: str, replica: int) -> None:
+        """Run `zledger admin transfer-leadership`, which must make `replica` the leader.
+
+        A leader that lacks CPU time hands over, possibly before the command has seen it lead. The
+        command is retried only if it names another leader and `replica` has logged that handover.
+        """
+        arguments = "transfer-leadership", region, str(replica)
+        for retry_count in count():
+            handover_count = self.cluster.count_starved_handovers(region, replica)
+            try:
+                await self.administer(*arguments)
+            except ClusterError as error:
+                if (
+                    retry_count == MAX_LEADERSHIP_TRANSFER_RETRIES
+                    or f"the leader of {region} is Some(" not in str(error)
+                    or self.cluster.count_starved_handovers(region, replica) == handover_count
+                ):
+                    raise
+            else:
+                return
 
     async def hold_window(
         self, kind: str, region: str, replica: int | None = None, peer: str | None = None
@@ -327,7 +349,7 @@ class RegionFaults(Injector):
 
     async def _transfer_leadership(self, replicas: list[int]) -> None:
         for replica in replicas[1:3]:
-            await self.administer("transfer-leadership", self.region, str(replica))
+            await self.transfer_leadership(self.region, replica)
             await asyncio.sleep(self.random.uniform(0, 0.5))
 
     async def _rotate_key_then_restore(self, replicas: list[int]) -> None:

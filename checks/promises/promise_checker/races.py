@@ -116,7 +116,7 @@ class RaceFaults(Injector):
         if self.cluster.count_installations(region, target) > installation_count:
             arguments = ["installed-snapshot", region, str(target)]
             self.client.record.faults.append(Fault(start, self.client.get_time(), arguments))
-        await self.administer("transfer-leadership", region, str(target))
+        await self.transfer_leadership(region, target)
         calls = self._workload.list_resends(region, RESEND_COUNT)
         voter = self.client.members[region].index(target)
         await asyncio.gather(*(send_until_answered(self.client, call, voter) for call in calls))

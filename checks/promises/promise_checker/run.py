@@ -12,7 +12,7 @@ from .batches import PEAK_WRITES_PER_SECOND, send_until_cut
 from .cancellations import CancellationWorkload
 from .client import Call, Client
 from .clocks import ClockFaults
-from .cluster import Cluster, ClusterError
+from .cluster import Cluster, ClusterError, list_error_messages
 from .faults import LinkFaults, RegionFaults, run_all_episodes
 from .final_reads import read_final_state, read_state_after_losses
 from .iso20022 import SETTLEMENT_ACCOUNT_NUMBER, SETTLEMENT_CURRENCY, format_bic
@@ -81,7 +81,7 @@ async def record_run(cluster: Cluster, record: Record, plan: Plan) -> None:
             client.close_connections()
             record.crashes += await cluster.list_crashes()
     except* ClusterError as group:
-        record.errors += map(str, group.exceptions)
+        record.errors += list_error_messages(group)
     finally:
         await cluster.stop_processes()
 
@@ -114,7 +114,7 @@ async def _run_losses(cluster: Cluster, client: Client, programs: Programs, plan
         try:
             await LossFaults(cluster, client).lose_regions(plan.loss_count)
         except* ClusterError as errors:
-            client.record.errors += map(str, errors.exceptions)
+            client.record.errors += list_error_messages(errors)
         holds.is_stopped = True
     client.record.crashes += await cluster.list_crashes()
     await cluster.stop_processes()
@@ -143,7 +143,7 @@ async def _run_load(
         try:
             await _inject_faults(cluster, client, workload, plan)
         except* ClusterError as errors:
-            client.record.errors += map(str, errors.exceptions)
+            client.record.errors += list_error_messages(errors)
         client.record.crashes += await cluster.list_crashes()
         # Every replica is killed with requests in flight and holds open.
         workload.is_stopped = True
