@@ -148,6 +148,15 @@ After a drain of 2 million holds over 500,000 accounts, remote reads were curren
 
 That drain then took 5.2 and 4.2 s in two runs on a busy machine. In the mirror's simulation, 30 signing points of 20,000 changes take 2.2 s instead of 8.2.
 
+## A failed sync of published layers
+
+Simulator seed 16009342 logged "a mirror layer is damaged" 1.1 s after an injected sync failure. A new readable checkpoint
+and a discard both published the store's whole contents, including uncommitted layers. The failed sync lost their bytes. The
+store was dropped for 2 s, but its readers kept those layers. No answer is wrong, because every page has a checksum and a failed
+read returns no account. Nothing durable is lost: the store reopens from its manifest, which names only synced layers, and fetches
+the later changes again. The effects are a false warning and, if the lost layer is the output of a merge, remote reads that
+this replica must forward until the store reopens.
+
 ## Limits
 
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
