@@ -154,8 +154,11 @@ Simulator seed 16009342 logged "a mirror layer is damaged" 1.1 s after an inject
 and a discard both published the store's whole contents, including uncommitted layers. The failed sync lost their bytes. The
 store was dropped for 2 s, but its readers kept those layers. No answer is wrong, because every page has a checksum and a failed
 read returns no account. Nothing durable is lost: the store reopens from its manifest, which names only synced layers, and fetches
-the later changes again. The effects are a false warning and, if the lost layer is the output of a merge, remote reads that
-this replica must forward until the store reopens.
+the later changes again. The effects were a false warning and, if the lost layer was the output of a merge, remote reads that
+this replica had to forward until the store reopened.
+
+Both operations now edit the published contents, so only a commit publishes a layer (`src/store/tests.rs`). Clearing the readers
+after a disk error was rejected by reasoning: a replica with a full disk would stop serving its committed checkpoint.
 
 ## Limits
 
