@@ -354,3 +354,28 @@ and [separate machines](separate-machines.md). The `reference-*` variants and `d
 A region that lost every disk in the middle of the reference's drain settled in every direction after 496 s, and lost 0.23 s of local transfers. That was
 [one run](readmission-checks.md#a-loss-in-the-references-drain) of `checks/drain-profile/measure_region_loss.py` with 3 x 1 replicas and 6 million accounts per region, on an
 overloaded machine. The time grows with the region's history.
+
+## The figures of release 0.4
+
+`reference.toml` without the rejoin, on 32 cores. The first six runs alternated on one machine, and 0.3.0 had only 10 s after its drain. The last three ran on another.
+No run of 0.4 had a violation. Ratios are the worst region's.
+
+| Build | Seed | Baseline p99, ms | Drain, s | Ratio; worst 5 s | Afterwards | Feeds; remote reads, s | The host withheld, CPU-s |
+|---|---|---|---|---|---|---|---|
+| c7e2aab1 | 4200 | 5.1 | 60.3 | 1.37; 3.11 | 1.94; 2.27 | | 24 |
+| e7443d03 | 4200 | 5.0 | 12.6 | 1.69; 1.73 | 1.29; **2.09** | 9.2; 4.9 | 5 |
+| c7e2aab1, invalid | 4201 | 11.0 | 68.4 | | | | 252 |
+| e7443d03 | 4201 | 6.7 | 19.6 | 1.60; 1.68 | 1.06; 1.58 | 10.5; 4.9 | 742 |
+| c7e2aab1 | 4202 | 4.9 | 147.9 | 1.50; 4.96 | 1.99; 2.05 | | 29 |
+| e7443d03 | 4202 | 4.5 | 13.9 | 1.74; 1.79 | 1.48; 1.90 | 9.4; 5.6 | 76 |
+| a4e0e121 | 4210 | 5.5 | 13.0 | 1.54; 1.62 | 1.13; 1.45 | 9.1; 8.5 | 65 |
+| a4e0e121 | 4211 | 6.3 | 11.7 | 1.38; 1.47 | 1.03; 1.74 | 8.8; 8.3 | 71 |
+| a4e0e121 | 4212 | 4.9 | 25.5 | 1.71; 1.96 | 1.46; **2.35** | 11.1; 8.2 | 63 |
+
+- **The throttle of the mirrors' scans, which only a4e0e121 has, shows no gain.** The worst 5 s afterwards had about 8, 11 and 11.5 ms with it, and 10, 10.5 and 8.5 without.
+  It costs remote reads 3 s. The builds did not alternate. The next step is to revert it, and to pace the leaders' indexing for feeds instead.
+- **Seed 4212 is unexplained.** Its drain had 0.9% of steal time, against 0.1% in the other two, and the pacers' means were 0.73 to 1.29 million/s.
+
+The other figures of `docs/performance.md` are one run each of 011881d8, with the seeds 4100 to 4105 and phases of 30 s. `drain-20-mbit` took 29.1 s for 4.0 million transfers
+at a ratio of 1.24; its goodput was not recorded. With syncs of 4 s on every disk, `slow-replicas` answered no transfer within its 10 s timeout for 40 s.
+The power cuts are of 011881d8 and 760c9ce4 on 3 x 7. The run on separate machines is of 63972056.

@@ -204,3 +204,9 @@ such a ratio, but it did so in all three regions.
 while 21 replicas share one device and its cores ([drain-time.md](drain-time.md)). Does it drain in 10 s, at a ratio under 2, when each replica has its own
 disk and 8 cores? One machine cannot separate the ledger's own disturbance from that of its neighbours. The smallest cluster that answers it is the target's
 layout: 21 machines of 8 cores, and one for the load.
+
+**The run did not answer it.** 63972056 with seed 4301 drained 19.5 million transfers in 34.9 s, with no violation, alarm, warning or election. It is invalid: a host withheld
+12 to 34% of the CPU time in each phase, and the baseline's p99 was 18 to 32 ms. The drain's ratios were 1.08, 1.02 and 4.71. It was not repeated for a quieter host.
+
+The pacers allowed 1.4 to 1.8 million/s, so they were not the limit. The links were: both directions between `fra` and `va` took 8 s at 130 Mbit/s, three others 18 to 20 s,
+and `va` to `sg` 34.9 s at 29 Mbit/s, of 1,000. Whether the congestion controller reads a starved host's delays as a queue, or the tunnels limit the rate, was not traced.
