@@ -30,6 +30,8 @@ const MAX_RANGE_BYTES: u64 = 2 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
 const MAX_HEAD_COUNT: usize = 8192;
 
+static OUTCOME_PERCENT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("LAB_OUTCOMES").map_or(100, |it| it.parse().unwrap()));
+
 /// Outlives sessions, so that a reconnect loses nothing that was received.
 pub(crate) struct StreamReceiver {
     region: RegionId,
@@ -178,7 +180,7 @@ impl StreamReceiver {
         self.credit.advance(now, is_starved);
         let (applied_channel_batches, applied_transfers) = get_applied_counts(view, self.stream);
         while self.proposed_count < applied_channel_batches + MAX_PROPOSED_CHANNEL_BATCHES
-            && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS
+            && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS * if self.stream == Stream::Outcomes { *OUTCOME_PERCENT } else { 100 } / 100
             && !heads.alarms.is_stopped(self.peer)
             && let Some(result) = self.decode_next_channel_batch()
         {

@@ -22,7 +22,6 @@ use self::normal_latency::NormalLatency;
 
 /// The floor without arrivals. Rates are in holds and outcomes per second.
 const MIN_RATE: f64 = 50_000.0;
-const INITIAL_RATE: f64 = 1_600_000.0;
 /// The first rate of a leader that may have been elected during a drain.
 const LOW_RATE: f64 = 300_000.0;
 const MAX_RATE: f64 = 5_000_000.0;
@@ -64,8 +63,17 @@ const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 16_000_000;
 const ARRIVAL_SECONDS: f64 = 5.0;
 const REQUEST_SECONDS: f64 = 1.0;
 
+#[derive(Debug, Clone, Copy)]
+struct Lab { law: f64, fixed: f64, hi: f64, lo: f64, r1: f64, r2: f64, share: f64, gain: f64, power: f64, tau: f64, min_gain: f64, max_gain: f64, start: f64, decrease: f64, quota: f64, initial: f64, up_power: f64, margin: f64 }
+static LAB: std::sync::LazyLock<Lab> = std::sync::LazyLock::new(|| {
+    let v = |name: &str, default: f64| std::env::var(format!("PACER_{name}")).map_or(default, |it| it.parse().unwrap());
+    Lab { law: v("LAW", 0.0), fixed: v("FIXED", 0.0) * 1e6, hi: v("HI", 1.95), lo: v("LO", 1.6), r1: v("R1", 1.6) * 1e6, r2: v("R2", 2.4) * 1e6, share: v("SHARE", 0.007), gain: v("GAIN", 60.0), power: v("POWER", 2.0), tau: v("TAU", 2.5), min_gain: v("MIN", 0.1), max_gain: v("MAX", 2.0), start: v("START", 0.0), decrease: v("DECREASE", LN_2), quota: v("QUOTA", QUOTA_SECONDS), initial: v("INITIAL", 1.6) * 1e6, up_power: v("UP", 0.0), margin: v("MARGIN", 0.003) }
+});
+
 #[derive(Debug)]
 pub(super) struct Pacer {
+    recent_slow_share: f64,
+    trace: Option<std::fs::File>,
     now_us: u64,
     rate: f64,
     /// It has a debt after a delivery that was larger than the balance.
@@ -104,6 +112,8 @@ impl Pacer {
     pub fn new(now_us: u64, normal_p99_us: Option<u64>) -> Self {
         Self {
             now_us,
+            recent_slow_share: 0.0,
+            trace: std::env::var("TRACE_PACER").ok().map(|it| std::fs::File::options().create(true).append(true).open(format!("{it}/{}", std::process::id())).unwrap()),
             // A drain that an election interrupted has fewer replicas, and a queue of requests.
             rate: if normal_p99_us.is_some() { LOW_RATE } else { MIN_RATE },
             tokens: TokenBucket::new(now_us, 0),
@@ -180,7 +190,7 @@ impl Pacer {
         };
         // The floor holds even if there is only one round per period. Idle time is not saved up.
         let floor_seconds = if self.had_backlog { period_seconds } else { 0.0 };
-        self.tokens = refill(self.rate, QUOTA_SECONDS).max(refill(self.get_floor(), floor_seconds));
+        self.tokens = refill(self.rate, LAB.quota).max(refill(self.get_floor(), floor_seconds));
         self.had_backlog = has_backlog;
     }
 
@@ -232,16 +242,43 @@ impl Pacer {
     fn set_rate(&mut self, rate: f64) {
         let max_rate = match (self.is_draining(), self.now_us < self.limiting_until_us) {
             (true, true) => MAX_RATE,
-            (true, false) => self.rate.max(INITIAL_RATE),
-            (false, _) => INITIAL_RATE,
+            (true, false) => self.rate.max(LAB.initial),
+            (false, _) => LAB.initial,
         };
-        self.rate = rate.min(max_rate).max(self.get_floor());
+        self.rate = if LAB.fixed > 0.0 { LAB.fixed } else { rate.min(max_rate).max(self.get_floor()) };
     }
 
     /// The control loop: one step for a local request that has just ended.
     fn adjust_rate(&mut self, latency_us: u64) {
         // Without a normal latency, no rate is known to be harmless.
         let Some(normal_p99_us) = self.normal.get_p99_us() else { return self.set_rate(0.0) };
+        if LAB.law == 1.0 {
+            let lab = &*LAB;
+            let ratio = lab.hi - (lab.hi - lab.lo) * ((self.rate - lab.r1) / (lab.r2 - lab.r1)).clamp(0.0, 1.0);
+            let allowed = lab.share.max(lab.margin + self.normal.get_slow_share());
+            let is_slow = self.is_draining() && latency_us as f64 > normal_p99_us as f64 * ratio;
+            let step = (lab.gain / self.request_rate).min(MAX_DECREASE);
+            let weight = (1.0 / (lab.tau * self.request_rate)).min(1.0);
+            if !self.is_draining() {
+                self.recent_slow_share += weight * (lab.start * allowed - self.recent_slow_share);
+            }
+            let usage = self.recent_slow_share / allowed;
+            if is_slow {
+                if self.now_us.saturating_sub(latency_us) >= self.decrease_start_us {
+                    self.decrease_start_us = self.now_us;
+                    self.decrease_min_rate = self.rate / lab.decrease.exp();
+                }
+                let factor = usage.powf(lab.power).clamp(lab.min_gain, lab.max_gain);
+                self.recent_slow_share = (self.recent_slow_share + weight).min(1.5 * allowed);
+                self.set_rate((self.rate / (step * factor).exp()).max(self.decrease_min_rate.min(self.rate)));
+            } else {
+                if self.is_draining() {
+                    self.recent_slow_share *= 1.0 - weight;
+                }
+                self.set_rate(self.rate * (step * allowed * (1.0 + lab.up_power * (1.0 - usage)).max(0.0)).exp());
+            }
+            return;
+        }
         let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
         let (extra_ratio, max_decrease) = if self.fast_us >= MIN_FAST_US {
             let noise = (self.normal.get_slow_share() / MAX_NOISE_SHARE).min(1.0);
@@ -265,6 +302,11 @@ impl Pacer {
         let next = Period { start_us: self.now_us, ..Period::default() };
         let period = std::mem::replace(&mut self.period, next);
         let seconds = (self.now_us - period.start_us) as f64 / 1e6;
+        if let (Some(file), Some(normal)) = (&mut self.trace, self.normal.get_p99_us()) {
+            let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            let line = format!("[{time},{},{},{normal},{},{:?}]\n", self.rate as u64, period.delivered_weight, self.normal.get_slow_share(), period.latencies_us);
+            std::io::Write::write_all(file, line.as_bytes()).unwrap();
+        }
         let update_average = |rate: &mut f64, count: u64, time_constant: f64| {
             *rate = (*rate * time_constant + count as f64) / (time_constant + seconds);
         };
