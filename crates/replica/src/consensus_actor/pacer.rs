@@ -64,10 +64,10 @@ const ARRIVAL_SECONDS: f64 = 5.0;
 const REQUEST_SECONDS: f64 = 1.0;
 
 #[derive(Debug, Clone, Copy)]
-struct Lab { law: f64, fixed: f64, hi: f64, lo: f64, r1: f64, r2: f64, share: f64, gain: f64, power: f64, tau: f64, min_gain: f64, max_gain: f64, start: f64, decrease: f64, quota: f64, initial: f64, up_power: f64, margin: f64 }
+struct Lab { law: f64, fixed: f64, hi: f64, lo: f64, r1: f64, r2: f64, share: f64, gain: f64, power: f64, tau: f64, min_gain: f64, max_gain: f64, start: f64, decrease: f64, quota: f64, initial: f64, up_power: f64, margin: f64, extra: f64, nf: f64, fg: f64, fd: f64, ncap: f64 }
 static LAB: std::sync::LazyLock<Lab> = std::sync::LazyLock::new(|| {
     let v = |name: &str, default: f64| std::env::var(format!("PACER_{name}")).map_or(default, |it| it.parse().unwrap());
-    Lab { law: v("LAW", 0.0), fixed: v("FIXED", 0.0) * 1e6, hi: v("HI", 1.95), lo: v("LO", 1.6), r1: v("R1", 1.6) * 1e6, r2: v("R2", 2.4) * 1e6, share: v("SHARE", 0.007), gain: v("GAIN", 60.0), power: v("POWER", 2.0), tau: v("TAU", 2.5), min_gain: v("MIN", 0.1), max_gain: v("MAX", 2.0), start: v("START", 0.0), decrease: v("DECREASE", LN_2), quota: v("QUOTA", QUOTA_SECONDS), initial: v("INITIAL", 1.6) * 1e6, up_power: v("UP", 0.0), margin: v("MARGIN", 0.003) }
+    Lab { law: v("LAW", 0.0), fixed: v("FIXED", 0.0) * 1e6, hi: v("HI", 1.95), lo: v("LO", 1.6), r1: v("R1", 1.6) * 1e6, r2: v("R2", 2.4) * 1e6, share: v("SHARE", 0.007), gain: v("GAIN", 60.0), power: v("POWER", 2.0), tau: v("TAU", 2.5), min_gain: v("MIN", 0.1), max_gain: v("MAX", 2.0), start: v("START", 0.0), decrease: v("DECREASE", LN_2), quota: v("QUOTA", QUOTA_SECONDS), initial: v("INITIAL", 1.6) * 1e6, up_power: v("UP", 0.0), margin: v("MARGIN", 0.003), extra: v("EXTRA", 0.15), nf: v("NF", 1.0), fg: v("FG", 60.0), fd: v("FD", 0.35), ncap: v("NCAP", 1.0) }
 });
 
 #[derive(Debug)]
@@ -279,10 +279,10 @@ impl Pacer {
             }
             return;
         }
-        let step = (GAIN_PER_SECOND / self.request_rate).min(MAX_DECREASE);
+        let step = (if self.fast_us >= MIN_FAST_US { LAB.fg } else { GAIN_PER_SECOND } / self.request_rate).min(MAX_DECREASE);
         let (extra_ratio, max_decrease) = if self.fast_us >= MIN_FAST_US {
             let noise = (self.normal.get_slow_share() / MAX_NOISE_SHARE).min(1.0);
-            (FAST_EXTRA_SLOW_RATIO * (1.0 - noise), FAST_MAX_DECREASE)
+            (LAB.extra * (1.0 - noise.powf(LAB.ncap) * LAB.nf), LAB.fd)
         } else {
             (0.0, MAX_DECREASE)
         };
