@@ -66,6 +66,11 @@ impl ReadBalancer {
             self.refill_time = self.refill_time.max(now) + PREFERRED_INTERVAL;
             return None;
         }
+        static SPREADS_ALL: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("LAB_ALL").is_some());
+        if *SPREADS_ALL {
+            self.refill_time = (self.refill_time + PREFERRED_INTERVAL).min(now + 2 * PREFERRED_BURST);
+        }
         let indexes = (self.last_index + 1..self.probe_times.len()).chain(0..=self.last_index);
         for index in indexes.filter(|&index| is_follower(index)) {
             match self.probe_times[index] {
