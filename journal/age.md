@@ -143,3 +143,33 @@ One region of 7 replicas with 3 million accounts and 20 million transfers, at 3,
 |---|---|---|---|---|---|
 | Local p99, ms | 3.48 | 5.55 | 3.49 | 3.28 | 3.89 |
 | Ratio; in the worst 5 s | | 1.59; 1.96 | 1.00; 1.09 | 0.94; 1.01 | 1.12; 1.18 |
+
+## With the archive
+
+Two regions of one replica, 1 million accounts each, and 100 s at 30,000 transfers/s in requests of 10, 15% of them to the other region. The sizes are those of one replica's files after 3.0 million
+transfers, and include the opening of the accounts. No archive was configured: it removes the log, and nothing else.
+
+| For each transfer | Whole-byte index, 20 transfers a block | Bit fields, 64 a block |
+|---|---|---|
+| The log, which is archived | 54 B | 55 B |
+| The id index's runs, with the credits' keys | 15.3 B | 12.6 B |
+| The activity index | 7.3 B | 6.9 B |
+| Block records and the header tree | 5.4 B | 3.2 B |
+| Channels, checkpoints and sections | 0.3 B | 0.3 B |
+| The index's summary, which begins at 89 million ids (calculated) | 3 B | 3 B |
+| **Local** | **31 B** | **26 B** |
+
+At 20 transfers a block the second column would be about 28 B. Sections with fingerprints added 9 B before. **The target of 16 B is missed.** A block costs about 80 B whatever it holds, so the figure
+is about 50 B at three transfers a block, and further levels of the activity index add to it with age.
+
+The floor of an exact index with 64-bit keys is 41.5 bits for a key in a run of 2^24, 24 for its position, and the filter and summary that spare a new id the runs: 12.3 B for each id, or 14 B for each transfer.
+So 16 B needs everything else in the archive:
+
+| Option | Saves | Why it was not built |
+|---|---|---|
+| Block records in the objects. Sections already have their hash | 4 to 25 B | The header tree's low nodes are computed from them. So a start, a consistency proof and the gateway's prefix proofs would depend on the archive |
+| The activity index's leaves in the archive | 6 B | They are not certified, and each statement would make several remote reads |
+| Final runs in the archive | 10 B | They are keyed by each replica's secret, so there are seven copies, and a false match of a new id would need the archive |
+
+The auditor replayed that ledger's 8.9 million events in 10.1 s of CPU time, at a load average of 160. That is 25 times the events of a region at 30,000 transfers/s for each core.
+Its export took 54 s, right after a restart, because replicas serve it at a low priority and the machine had no idle core.

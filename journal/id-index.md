@@ -120,3 +120,26 @@ A valid summary page of another index says that a stored id is new, and its rese
 - The scrub's scan of the keys covers the closed runs too, and looks each key up in the summary. It sorts the keys of a step, so it reads each page about once. A wrong checksum is repaired in place, because lookups were exact meanwhile. A key that a valid page hides is damage of the whole index, because they were not.
 
 An index that is built again after an upgrade gets a summary of its own runs, and the earlier release's runs stay until it is complete. That release ignores the summary, and a later start discards one whose runs it has changed.
+
+## Bit fields in a data page
+
+With the archive on, the index is over half of what stays local. A pair of a final run took 12 bytes: 7 for its distance from the page's first key, and 5 for a
+position, of whose 17 low bits a block of live traffic uses about 5. A page now has the gap between consecutive keys, the height and the event index, each in the bits that it needs.
+
+| | Whole bytes | Bit fields |
+|---|---|---|
+| A pair of a run of 2^24 ids in blocks of 16, without its filter | 12 B (calculated) | Under 9 B (a unit test) |
+| All runs of a replica with 3.4 million ids, for each id with its filter | 13.3 B | 11.0 B |
+
+The second row is one run each, and the later one had larger blocks, because the machine was overloaded. A lookup adds up about 230 gaps instead of a binary search, after it has read and checksummed that page. That was not timed.
+
+- **Elias-Fano** would save 1 bit more than the widest gap, for a second structure in the page.
+- **Shorter keys** save a byte for each 8 bits. But a false match reads an old block, so at 56 bits and five years of records one new transfer in 15,000 would depend on the archive.
+
+No reader of the old layout remains, because release 0.4 builds every earlier index again.
+
+## Beyond 45 billion ids
+
+Calculated, not run. At 300 billion the default cache needs two layers, and a 42-bit prefix matches 7% of new keys, each of which reads a run's filter page. That is
+2.1 reads on average, above the limit of 2. With `index_cache_bytes` of 1 GiB, that age is in the same proportion as the 34.5 billion above: one layer, 1.1 reads, and 1.2 KB written for each id.
+At 4,700 billion, which is five years at a constant 30,000/s, the prefix matches once for each key, and needs about 4 more bits.
