@@ -120,3 +120,9 @@ The only voter of a region still confirms its snapshot by executing from block 1
 Seed 12008723 at 5c44d971 stopped a replica with an archive timeout. Its `creation-time` file and its derived files were both damaged, so the consensus
 actor read block 1 from the archive, on its own thread. It now uses the log loader, like its other reads of old entries, and ignores consensus messages
 until the block arrives, because it cannot tell whether they are of another cluster.
+
+## A surviving disk without its old blocks
+
+A region lost two of three disks, and its backup ended below the third's local log. Every block existed, on that disk or in the archive, but `backup create --from-disk` read only the disk, and refused the gap.
+It now takes the missing blocks from the destinations in the replica's configuration. It does not use the sections, which may be as damaged as the rest of that disk. Each page must have the hash in its object's index,
+and each entry the term that `log-start` has for it, which excludes the objects of a history that a restore gave up. A deliberate forgery is found when the restore verifies the backup.

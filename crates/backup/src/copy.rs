@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep, sleep_until};
 use zledger_client::{Client, Error};
 use zledger_consensus::Entry;
-use zledger_replica::LogPage;
+use zledger_replica::{ArchiveSettings, ArchivedLog, LogPage};
+use zledger_types::Genesis;
 use zledger_types::encoding::Format;
 
 use crate::archive::decode_head;
@@ -59,13 +60,15 @@ pub async fn copy_from_cluster(
 }
 
 /// Copies the intact blocks in `data_directory`, whose replica must be stopped, and in the
-/// directories that were moved aside from there. It then fails if the backup may still lack any.
+/// directories that were moved aside from there. Those that the replica has archived come from the
+/// destinations in `settings`. It then fails if the backup may still lack any.
 ///
 /// The last blocks may be uncommitted. They are included, because the replica may not know that they
 /// were acknowledged. With `max_height`, the backup ends there instead.
 pub fn copy_from_disk(
     archive: &mut Archive,
     data_directory: &Path,
+    (genesis, settings): (&Genesis, &ArchiveSettings),
     max_height: Option<u64>,
     report_progress: Progress<'_>,
 ) -> Result<()> {
@@ -73,11 +76,15 @@ pub fn copy_from_disk(
     let mut logs = SurvivingLog::scan_host(disk, data_directory)?;
     ensure!(!logs.iter().all(SurvivingLog::is_lost), "{data_directory:?} has no readable log");
     logs.sort_by_key(|log| Reverse(log.end));
+    let source = ArchivedLog { settings, genesis, region: archive.region };
     if let Some(max_height) = max_height {
-        return copy_prefix(archive, &logs, max_height, report_progress);
+        return copy_prefix(archive, (&logs, &source), max_height, report_progress);
     }
     let mut messages = Vec::new();
     for log in &logs {
+        if let Err(error) = append_archived(archive, (log, &source), u64::MAX, report_progress) {
+            messages.push(format!("{error:#}"));
+        }
         let mut difference = log.find_difference(archive)?;
         if difference == Some(Difference::Continuation) {
             append_continuation(archive, log, log.end.height, report_progress)?;
@@ -92,7 +99,7 @@ pub fn copy_from_disk(
 /// Extends `archive` to exactly `max_height`, and ignores what `logs` have beyond that.
 fn copy_prefix(
     archive: &mut Archive,
-    logs: &[SurvivingLog],
+    (logs, source): (&[SurvivingLog], &ArchivedLog<'_>),
     max_height: u64,
     report_progress: Progress<'_>,
 ) -> Result<()> {
@@ -102,6 +109,7 @@ fn copy_prefix(
         "--last-height {max_height} is outside of {heights:?}, from the backup's end to the log's"
     );
     for log in logs {
+        append_archived(archive, (log, source), max_height, report_progress)?;
         if log.find_difference(archive)? == Some(Difference::Continuation) {
             append_continuation(archive, log, max_height, report_progress)?;
         }
@@ -111,6 +119,29 @@ fn copy_prefix(
         height == max_height,
         "no log continues the backup from height {height} to --last-height {max_height}"
     );
+    Ok(())
+}
+
+/// Extends a backup that ends among the archived blocks of `log` with the rest of those.
+fn append_archived(
+    archive: &mut Archive,
+    (log, source): (&SurvivingLog, &ArchivedLog<'_>),
+    max_height: u64,
+    report_progress: Progress<'_>,
+) -> Result<()> {
+    let last_height = log.get_archived_height().min(max_height);
+    if archive.get_next_height() > last_height {
+        return Ok(());
+    }
+    let is_expected = |entry: &Entry| entry.index <= last_height && log.has_archived(entry.into());
+    if let Some(last) = archive.read_last_entry()? {
+        check_continuation(&last, source.read_entries(last.index, is_expected)?.first())?;
+    }
+    while archive.get_next_height() <= last_height {
+        archive.append(source.read_entries(archive.get_next_height(), is_expected)?)?;
+        archive.flush()?;
+        report_progress(archive.get_next_height() - 1, log.end.height.min(max_height));
+    }
     Ok(())
 }
 

@@ -181,12 +181,23 @@ impl SurvivingLog {
             return Ok(has_damaged_end.then_some(Difference::DamagedEnd));
         };
         // One leader wrote all blocks of a term, so they are of one log.
-        let is_joined = shared == backup_end || term == backup_end.term;
+        let is_joined =
+            shared == backup_end || term == backup_end.term || self.has_archived(backup_end);
         Ok(Some(match conflict_height {
             Some(_) => Difference::Conflict(height),
             None if height == backup_end.height + 1 && is_joined => Difference::Continuation,
             None => Difference::Gap(height),
         }))
+    }
+
+    /// Returns the height of the last block that is only in the replica's archive, or 0.
+    pub fn get_archived_height(&self) -> u64 {
+        self.salvage.get_first_index() - 1
+    }
+
+    /// Returns whether the block at `position` is one of those.
+    pub fn has_archived(&self, position: LogPosition) -> bool {
+        self.salvage.get_archived_term(position.height) == Some(position.term)
     }
 
     /// Returns `difference` from `archive` as a message, with the steps that keep the blocks.
@@ -199,8 +210,8 @@ impl SurvivingLog {
             ),
             Difference::Gap(height) if height == self.salvage.get_first_index() => format!(
                 "but its blocks below height {height} are only in the replica's archive, and the \
-                 backup ends at height {backup_height}; first extend the backup from another disk, \
-                 or from a running region with --region"
+                 backup ends at height {backup_height}; `zledger backup create --from-disk` reads \
+                 them from the archive destinations in this replica's configuration"
             ),
             Difference::Gap(next_height) => format!(
                 "after the backup's height {backup_height}, but is damaged before height \

@@ -43,9 +43,7 @@ enum Store {
 }
 
 /// Contacts no destination, because a replica must start while its archive is down.
-pub(crate) fn build_archive_settings(
-    config: Option<&ArchiveConfig>,
-) -> anyhow::Result<ArchiveSettings> {
+pub fn build_archive_settings(config: Option<&ArchiveConfig>) -> anyhow::Result<ArchiveSettings> {
     let mut settings = ArchiveSettings::default();
     let Some(config) = config else { return Ok(settings) };
     settings.local_log_bytes = config.local_log_bytes.unwrap_or(settings.local_log_bytes);

@@ -29,7 +29,7 @@ mod threads;
 mod wan;
 mod watermark;
 
-pub use archive::check_archive;
+pub use archive::{build_archive_settings, check_archive};
 pub use attestation::attest_disk;
 pub use backend::ServiceBackend;
 pub use directory::format_directory;

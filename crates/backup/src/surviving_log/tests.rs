@@ -8,7 +8,7 @@ use zledger_types::Block;
 use zledger_types::encoding::Format;
 
 use super::*;
-use crate::archive::tests::open_archive;
+use crate::archive::tests::{create_genesis, open_archive};
 use crate::copy_from_disk;
 
 /// The term of a first restore's entry.
@@ -49,6 +49,11 @@ impl Host {
         Arc::new(FileSystemDisk::new(self.get_data_directory()).unwrap())
     }
 
+    fn copy_to(&self, archive: &mut Archive) -> Result<()> {
+        let source = (&create_genesis(), &Default::default());
+        copy_from_disk(archive, &self.get_data_directory(), source, None, &|_, _| {})
+    }
+
     fn read_files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let paths = fs::read_dir(self.get_data_directory()).unwrap().map(|it| it.unwrap().path());
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
@@ -80,7 +85,7 @@ fn copy_hosts<const N: usize>(hosts: [&Host; N]) -> (Vec<u64>, [String; N]) {
     let mut archive = open_archive(directory.path()).unwrap();
     let errors = hosts.map(|host| {
         let files = host.read_files();
-        let result = copy_from_disk(&mut archive, &host.get_data_directory(), None, &|_, _| {});
+        let result = host.copy_to(&mut archive);
         assert!(host.read_files() == files, "the copy changed its source");
         result.err().map(|error| error.to_string()).unwrap_or_default()
     });
@@ -218,8 +223,7 @@ fn archived_log_extends_only_a_backup_that_reaches_its_local_part() {
 
     let directory = tempfile::tempdir().unwrap();
     let mut archive = open_archive(directory.path()).unwrap();
-    let copy_log =
-        |archive: &mut _| copy_from_disk(archive, &host.get_data_directory(), None, &|_, _| {});
+    let copy_log = |archive: &mut _| host.copy_to(archive);
     for entry in &entries[..first_height as usize - 1] {
         let error = copy_log(&mut archive).unwrap_err();
         assert!(error.to_string().contains("only in the replica's archive"), "{error}");

@@ -17,7 +17,7 @@ use zledger_backup::{
     check_backup, copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
 };
 use zledger_config::{ServerConfig, load_trust_root, read_client_identity};
-use zledger_server::RestoreScope;
+use zledger_server::{RestoreScope, build_archive_settings};
 
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
@@ -135,10 +135,17 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
     let (document, text) = match command {
         Command::Create { directory, from_disk: Some(config), last_height, .. } => {
             let config = ServerConfig::load(&config)?;
-            let mut archive =
-                Archive::open_for_append(&directory, &config.load_trust_root()?, &config.region)?;
+            let genesis = config.load_trust_root()?;
+            let settings = build_archive_settings(config.archive.as_ref())?;
+            let mut archive = Archive::open_for_append(&directory, &genesis, &config.region)?;
             let previous_height = archive.manifest().height;
-            copy_from_disk(&mut archive, &config.data_directory, last_height, progress)?;
+            copy_from_disk(
+                &mut archive,
+                &config.data_directory,
+                (&genesis, &settings),
+                last_height,
+                progress,
+            )?;
             describe_copy(&archive, previous_height)
         }
         Command::Create { directory, region, mib_per_second, .. } => {

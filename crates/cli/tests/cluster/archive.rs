@@ -231,3 +231,47 @@ async fn kills_and_corruption_during_archiving_lose_nothing() {
     wait_until_removed(&cluster, height).await;
     check_whole_ledger(cluster, &first).await;
 }
+
+#[tokio::test]
+async fn region_is_restored_from_one_disk_and_the_archive() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    let directories = ["archive", "mirror"].map(|name| cluster.get_directory().join(name));
+    let destinations = directories.clone().map(|directory| {
+        std::fs::create_dir(&directory).unwrap();
+        DestinationConfig { directory: Some(directory), s3: None, replicated: true }
+    });
+    cluster.open_account("sg:1:70", 1).await;
+    cluster.run_text("backup create old-backup --region sg").await;
+    let first = archive_history(&cluster, destinations.into()).await;
+    let objects = directories.map(|directory| find_first_object(&directory));
+    assert!(objects[1].exists());
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas[1..] {
+        std::fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
+    }
+    let from_disk = "--from-disk replicas/sg-0/server.toml";
+
+    // The first destination is truncated in the blocks that the replica has removed.
+    let original = std::fs::read(&objects[0]).unwrap();
+    std::fs::write(&objects[0], &original[..1 << 20]).unwrap();
+    std::fs::remove_file(&objects[1]).unwrap();
+    let refusal = cluster.run_failing(&format!("backup create old-backup {from_disk}")).await;
+    assert!(refusal.contains("was altered"), "{refusal}");
+    std::fs::write(&objects[1], &original).unwrap();
+    for name in ["old-backup", "backup"] {
+        cluster.run_text(&format!("backup create {name} {from_disk}")).await;
+    }
+    std::fs::write(&objects[0], &original).unwrap();
+
+    cluster.run_text("backup verify backup --trust-root trust-root.json").await;
+    cluster.run_text("backup check old-backup --stopped-replica 0,1,2").await;
+    for replica in &replicas {
+        let config = format!("--config replicas/{replica}/server.toml");
+        cluster
+            .run_text(&format!("backup restore old-backup {config} --whole-region --move-aside"))
+            .await;
+    }
+    cluster.restart_replicas(&replicas).await;
+    check_whole_ledger(cluster, &first).await;
+}

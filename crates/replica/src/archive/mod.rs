@@ -12,6 +12,7 @@ mod archiver;
 mod destinations;
 mod memory;
 mod object;
+mod offline;
 mod reader;
 mod section_reader;
 
@@ -24,6 +25,7 @@ use bytes::Bytes;
 
 pub(crate) use self::archiver::ArchiverActor;
 pub use self::memory::MemoryArchive;
+pub use self::offline::ArchivedLog;
 pub(crate) use self::reader::{Archive, run_without_archive};
 pub(crate) use self::section_reader::SectionReader;
 

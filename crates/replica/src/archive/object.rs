@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zledger_consensus::LogSource;
 use zledger_merkle::hash_leaf;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, ProtocolVersion};
+use zledger_types::{Genesis, Hash, ProtocolVersion, RegionId};
 
 use crate::LogPage;
 use crate::history::Section;
@@ -37,6 +37,12 @@ impl Format for ObjectIndex {
     fn get_version(&self) -> ProtocolVersion {
         ProtocolVersion::V4
     }
+}
+
+/// A rewritten or restored region can have another history under the same number, so the name is only
+/// a location. The sections decide whether its contents are right.
+pub(super) fn format_name(genesis: &Genesis, region: RegionId, number: u64) -> String {
+    format!("{}/{}/blocks-{number:08}", genesis.id(), genesis.get_region_name(region))
 }
 
 /// Returns the error for an object that is not what was stored.

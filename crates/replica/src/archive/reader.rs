@@ -15,7 +15,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Genesis, RegionId};
 
 use super::destinations::Condition;
-use super::object::{INDEX_BYTES, ObjectIndex, create_alteration_error};
+use super::object::{INDEX_BYTES, ObjectIndex, create_alteration_error, format_name};
 use super::{ArchiveSettings, ArchiveStore, NEEDS_ARCHIVE, UNAVAILABLE};
 use crate::LogPage;
 use crate::history::{Files, Section};
@@ -49,7 +49,8 @@ struct Cache {
 /// A region's objects in all destinations.
 pub(crate) struct Archive {
     pub(super) settings: ArchiveSettings,
-    prefix: String,
+    genesis: Arc<Genesis>,
+    region: RegionId,
     pub files: Files,
     /// By destination.
     pub(super) conditions: Vec<Mutex<Condition>>,
@@ -61,12 +62,13 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn new(
         settings: ArchiveSettings,
-        genesis: &Genesis,
+        genesis: &Arc<Genesis>,
         region: RegionId,
         files: Files,
     ) -> Self {
         Self {
-            prefix: format!("{}/{}", genesis.id(), genesis.get_region_name(region)),
+            genesis: genesis.clone(),
+            region,
             conditions: settings.destinations.iter().map(|_| Mutex::default()).collect(),
             settings,
             files,
@@ -92,10 +94,8 @@ impl Archive {
         &*self.settings.destinations[destination].store
     }
 
-    /// A rewritten or restored region can have another history under the same number, so the name
-    /// is only a location. The sections decide whether its contents are right.
     pub(super) fn format_name(&self, number: u64) -> String {
-        format!("{}/blocks-{number:08}", self.prefix)
+        format_name(&self.genesis, self.region, number)
     }
 
     pub(super) fn get_section_indexes(&self, number: u64) -> Range<u64> {
@@ -227,7 +227,7 @@ impl LogSource for Archive {
     }
 }
 
-fn decode_entries(bytes: Bytes) -> io::Result<Arc<[Entry]>> {
+pub(super) fn decode_entries(bytes: Bytes) -> io::Result<Arc<[Entry]>> {
     let LogPage(entries) = LogPage::decode(&bytes).map_err(create_alteration_error)?;
     let is_valid = !entries.is_empty()
         && entries.is_sorted_by(|first, second| first.index.checked_add(1) == Some(second.index));

@@ -191,6 +191,11 @@ impl Salvage {
         self.start.previous_index + 1
     }
 
+    /// Returns the term of the entry at `index`, if that was discarded for the archive.
+    pub fn get_archived_term(&self, index: u64) -> Option<u64> {
+        (1..=self.start.previous_index).contains(&index).then(|| self.start.get_term(index))
+    }
+
     /// Returns the index and the term of the first intact entry at or after `index`.
     pub fn find_intact_entry(&self, index: u64) -> Option<(u64, u64)> {
         self.list_runs_from(index).first().map(|run| (run.indexes.start.max(index), run.term))
