@@ -73,6 +73,8 @@ pub(crate) struct Context {
     pub write_latencies_us: Mutex<Vec<u64>>,
     /// About how many accounts the latest delta snapshot has.
     pub delta_row_count: AtomicU64,
+    /// The sum, over the signing points of this process, of the accounts that changed.
+    pub account_change_count: AtomicU64,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     /// The share of its budget that the mirror may use for large merges. It is low after a drain.

@@ -242,6 +242,8 @@ impl Executor {
         ports: &impl Ports,
     ) {
         let root = signing_point.head.blocks.root;
+        let change_count = signing_point.changes.accounts.len() as u64;
+        self.context.account_change_count.fetch_add(change_count, Ordering::Relaxed);
         ports.send(GatewayInput::Head(Box::new(signing_point.head), view.clone(), term));
         ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), root, view.clone()));
         for since_height in self.scan_requests.drain(..) {
@@ -279,6 +281,7 @@ impl Executor {
             interval: self.context.settings.snapshot_interval,
             account_count: self.ledger.account_count() as u64,
             delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
+            bytes_per_second: self.context.settings.background_bytes_per_second,
             rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
             // A snapshot that waits for the comparison or the flushes would make them urgent.
             is_draining: view.is_reconciling()

@@ -20,6 +20,7 @@ mod actor;
 mod archive;
 mod calls;
 mod certifier;
+mod chunk_queue;
 mod cluster_id;
 mod commit_record;
 mod consensus_actor;

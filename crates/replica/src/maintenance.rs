@@ -277,7 +277,7 @@ impl Maintenance {
     /// Returns the number of bytes written.
     fn step_snapshot(&mut self) -> io::Result<u64> {
         let Some(snapshot) = &mut self.snapshot else { return Ok(0) };
-        let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
+        let (byte_count, history) = (snapshot.write_chunks(&self.context)?, &self.context.history);
         if !self.context.plans.has_plan_up_to(snapshot.height()) && snapshot.can_publish(history)? {
             self.scrub.snapshot_height = snapshot.height();
             self.first_needed_channel_batches =

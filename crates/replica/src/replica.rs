@@ -160,6 +160,7 @@ impl<P: Ports> Replica<P> {
             mirror: mirror_reader,
             write_latencies_us: Mutex::default(),
             delta_row_count: 0.into(),
+            account_change_count: 0.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
             mirror_merge_percent: 100.into(),

@@ -41,7 +41,7 @@ pub struct Settings {
     /// How long a region without a recovered quorum waits for the other regions.
     pub recovery_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
-    /// of accounts in the last delta is added.
+    /// of accounts in the last delta is added while that delta exceeds a third of the budget.
     pub snapshot_interval: u64,
     /// The work between state roots, in the same unit. There is also one every hour.
     pub state_root_interval: u64,

@@ -17,6 +17,9 @@ const BURST_STAGGER_US: u64 = 1_000_000;
 const IDLE_INTERVAL_DIVISOR: u64 = 8;
 /// During a burst, a snapshot waits for this multiple of the interval and half the account count.
 const BURST_DELAY_FACTOR: u64 = 2;
+/// A large delta does not lengthen the interval while it takes at most this fraction of the budget.
+const BUDGET_DIVISOR: u64 = 3;
+const DELTA_ROW_BYTES: u64 = 12;
 
 /// Returns whether to write a new base instead of a delta of `row_count` accounts. An idle replica
 /// does so sooner, so that its deltas under load are small.
@@ -32,6 +35,8 @@ pub(crate) struct Conditions {
     pub account_count: u64,
     /// The number of rows in the stored delta, which the next one repeats.
     pub delta_row_count: u64,
+    /// The background budget under load.
+    pub bytes_per_second: u64,
     /// The replica's position among the members, and their number.
     pub rank: (u64, u64),
     pub is_draining: bool,
@@ -49,6 +54,9 @@ pub(crate) enum Urgency {
 #[derive(Debug, Default)]
 pub(crate) struct SnapshotSchedule {
     weight_since_snapshot: u64,
+    /// The times of the signing point of the last snapshot, and of the last one.
+    snapshot_at_us: u64,
+    signing_point_at_us: u64,
     window_weight: u64,
     window_start_us: u64,
     /// The time since the last window with a burst, if there was one.
@@ -74,6 +82,7 @@ impl SnapshotSchedule {
     }
 
     pub fn record_signing_point(&mut self, now_us: u64) {
+        self.signing_point_at_us = now_us;
         self.is_idle = now_us - *self.quiet_since_us.get_or_insert(now_us) >= IDLE_DELAY_US;
         if now_us - self.window_start_us >= BURST_WINDOW_US {
             let age_us = self.burst_age_us.map(|age_us| age_us + now_us - self.window_start_us);
@@ -83,20 +92,26 @@ impl SnapshotSchedule {
     }
 
     pub fn record_snapshot(&mut self) {
-        self.weight_since_snapshot = 0;
+        (self.weight_since_snapshot, self.snapshot_at_us) = (0, self.signing_point_at_us);
     }
 
     pub fn get_urgency(&self, conditions: Conditions) -> Urgency {
-        let Conditions { interval, account_count, delta_row_count, rank, is_draining } = conditions;
+        let Conditions { interval, account_count, delta_row_count, rank, is_draining, .. } =
+            conditions;
         // Each replica's limit is up to a quarter lower, so that they do not all write at once.
         let has_reached =
             |limit: u64| self.weight_since_snapshot >= limit - limit / 4 * rank.0 / rank.1;
         let was_burst = self.burst_age_us.is_some_and(|age_us| age_us <= rank.0 * BURST_STAGGER_US);
         let is_burst = is_draining || was_burst || self.window_weight >= BURST_WEIGHT;
         let needs_base = is_delta_too_large(delta_row_count, account_count, self.is_idle);
+        let budget_bytes = (self.signing_point_at_us - self.snapshot_at_us) / 1000
+            * (conditions.bytes_per_second / 1000);
+        let is_delta_affordable =
+            delta_row_count * DELTA_ROW_BYTES <= budget_bytes / BUDGET_DIVISOR;
         if self.is_idle && (needs_base || has_reached(interval / IDLE_INTERVAL_DIVISOR)) {
             Urgency::Due
-        } else if !has_reached(interval + delta_row_count / 2) {
+        } else if !has_reached(interval + if is_delta_affordable { 0 } else { delta_row_count / 2 })
+        {
             Urgency::NotDue
         } else if is_burst && !has_reached(BURST_DELAY_FACTOR * (interval + account_count / 2)) {
             Urgency::Postponed
@@ -114,6 +129,7 @@ mod tests {
         interval: 2_000_000,
         account_count: 18_000_000,
         delta_row_count: 0,
+        bytes_per_second: 0,
         rank: (0, 7),
         is_draining: false,
     };
@@ -136,6 +152,20 @@ mod tests {
         assert_eq!(run_blocks([10_000; 200], with_delta), Urgency::NotDue);
         let last_rank = Conditions { rank: (6, 7), ..CONDITIONS };
         assert_eq!(run_blocks([10_000; 160], last_rank), Urgency::Due);
+    }
+
+    #[test]
+    fn large_delta_is_due_once_it_takes_a_third_of_the_budget() {
+        // 240 MB are a third of 60 s at this rate, and the interval ends after 50 s.
+        let conditions = Conditions {
+            delta_row_count: 20_000_000,
+            bytes_per_second: 12_000_000,
+            account_count: 100_000_000,
+            ..CONDITIONS
+        };
+        assert_eq!(run_blocks([10_000; 240], conditions), Urgency::NotDue);
+        assert_eq!(run_blocks([10_000; 241], conditions), Urgency::Due);
+        assert_eq!(run_blocks([5000; 399], conditions), Urgency::NotDue);
     }
 
     #[test]

@@ -1,17 +1,17 @@
 //! Stores snapshots: a base with every account, and one delta with those that changed since.
 //!
-//! A captured state is encoded at once and written at the pace of the background budget. While the
-//! capture exists, execution copies what it changes, up to the whole table. The encoding has at most
-//! about a third of that size.
+//! A captured state is [encoded ahead](crate::chunk_queue), and written at the pace of the background
+//! budget.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_state::{Ledger, Snapshot};
+use zledger_state::{ChunkEncoder, Ledger, Snapshot};
 use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
 use zledger_types::{Genesis, Hash};
 
+use crate::chunk_queue::ChunkQueue;
 use crate::context::Context;
 use crate::history::{Files, History, SnapshotLayout};
 use crate::snapshot_schedule::is_delta_too_large;
@@ -57,17 +57,17 @@ impl SnapshotJob {
     }
 }
 
-/// An encoded snapshot that is being written.
+/// A snapshot that is being written.
 pub(crate) struct PendingSnapshot {
     position: Position,
     /// The height of the base that this snapshot is, or is a delta from.
     base_height: u64,
-    chunks: std::vec::IntoIter<Vec<u8>>,
+    chunks: ChunkQueue<ChunkEncoder>,
     writer: SnapshotWriter,
 }
 
 impl PendingSnapshot {
-    /// Encodes `job`. `stored_base_height` is 0 if there is no base.
+    /// Starts to encode `job`. `stored_base_height` is 0 if there is no base.
     pub fn start(
         job: SnapshotJob,
         stored_base_height: u64,
@@ -86,7 +86,9 @@ impl PendingSnapshot {
             false => (stored_base_height, stored_base_height, changed_count),
         };
         context.delta_row_count.store(delta_row_count, Ordering::Relaxed);
-        let chunks = state.encode_chunks(since_height).into_iter();
+        let (account_count, change_count) =
+            (state.account_count(), context.account_change_count.load(Ordering::Relaxed));
+        let chunks = ChunkQueue::new(state.into_encoder(since_height), account_count, change_count);
         let mut writer = SnapshotWriter::create_delta(disk, height, since_height)?;
         writer.write_chunk(&position.layout.encode_chunk())?;
         tracing::info!(height, base_height, delta_row_count, "encoded a snapshot");
@@ -104,10 +106,11 @@ impl PendingSnapshot {
     }
 
     /// Returns the number of bytes written, which is 0 once all chunks are.
-    pub fn write_chunks(&mut self) -> io::Result<u64> {
+    pub fn write_chunks(&mut self, context: &Context) -> io::Result<u64> {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES
-            && let Some(chunk) = self.chunks.next()
+            && let Some(chunk) =
+                self.chunks.pop_chunk(context.account_change_count.load(Ordering::Relaxed))
         {
             self.writer.write_chunk(&chunk)?;
             byte_count += chunk.len() as u64;
@@ -118,7 +121,7 @@ impl PendingSnapshot {
     /// A restart resumes from the snapshot, so everything that it refers to must be durable.
     pub fn can_publish(&self, history: &History) -> io::Result<bool> {
         let Position { height, ref layout, .. } = self.position;
-        Ok(self.chunks.len() == 0
+        Ok(self.chunks.is_empty()
             && history.index.get_durable_height() >= height
             && history.is_durable(height, layout.term)?)
     }

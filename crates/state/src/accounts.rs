@@ -1,5 +1,6 @@
 //! The account table: copy-on-write pages in opening order, and a hash index over them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
@@ -7,6 +8,7 @@ use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 use crate::digest::{DigestSum, Message};
 use crate::index::{AccountIndex, RowIndex, prefetch_word};
 use crate::pages::{FrozenPage, Page};
+use crate::parallel::{choose_thread_count, map_in_parallel};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 pub(crate) const PAGE_SIZE: usize = 1024;
@@ -14,6 +16,8 @@ pub(crate) const PAGE_SIZE: usize = 1024;
 const MAX_COMPACTED_ROWS: usize = PAGE_SIZE / 3;
 /// The rows that a drain changed have left the CPU cache by the next signing point.
 const SIGNING_POINT_PREFETCH_COUNT: usize = 256;
+
+const BANK_COUNT: usize = BankId::MAX.0 as usize + 1;
 
 const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
@@ -110,17 +114,20 @@ impl Accounts {
     /// Returns the table with the rows of `pages`, all but the last of which are full.
     pub fn from_pages(signing_point_height: u64, pages: Vec<Vec<Row>>) -> Self {
         let row_count = pages.iter().map(Vec::len).sum();
-        let mut bank_row_counts = vec![0; usize::from(BankId::MAX.0) + 1];
-        for run in pages.iter().flat_map(|page| page.chunk_by(|a, b| a.id.bank() == b.id.bank())) {
-            bank_row_counts[usize::from(run[0].id.bank().0)] += run.len() as u64;
+        let thread_count = choose_thread_count(row_count as u64);
+        let parts = pages.chunks(pages.len().div_ceil(thread_count).max(1));
+        let Ok(parts) = map_in_parallel(parts, thread_count, summarize_pages);
+        let (mut bank_row_counts, mut digest) = (vec![0; BANK_COUNT], 0_u128);
+        for (part_counts, part_digest) in parts {
+            bank_row_counts.iter_mut().zip(part_counts).for_each(|(sum, count)| *sum += count);
+            digest = digest.wrapping_add(part_digest);
         }
-        let mut digests = DigestSum::default();
-        pages.iter().flatten().for_each(|row| digests.add_message(row.to_message()));
+        let get_id = |position: usize| pages[position / PAGE_SIZE][position % PAGE_SIZE].id;
         Self {
             bank_row_counts,
-            digest: digests.take_sum(),
+            digest,
             outdated_digests: DigestSum::default(),
-            index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
+            index: AccountIndex::build(row_count, get_id),
             pages: pages.into_iter().map(Page::Owned).collect(),
             row_count,
             height: signing_point_height,
@@ -216,6 +223,16 @@ impl Accounts {
     pub fn freeze(&mut self) -> FrozenAccounts {
         FrozenAccounts { pages: self.pages.iter_mut().map(Page::share).collect() }
     }
+}
+
+/// Returns the number of rows of each bank, and the sum of the rows' digests.
+fn summarize_pages(pages: &[Vec<Row>]) -> Result<(Vec<u64>, u128), Infallible> {
+    let (mut bank_row_counts, mut digests) = (vec![0; BANK_COUNT], DigestSum::default());
+    for row in pages.iter().flatten() {
+        bank_row_counts[usize::from(row.id.bank().0)] += 1;
+        digests.add_message(row.to_message());
+    }
+    Ok((bank_row_counts, digests.take_sum()))
 }
 
 impl crate::Ledger {

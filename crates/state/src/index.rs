@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::hash::BuildHasher;
-use std::ops::Range;
 
 use zledger_types::AccountId;
 
@@ -19,6 +18,11 @@ const WINDOW_SIZE: usize = MIN_SHARD_SLOTS;
 const EMPTY: u64 = u64::MAX;
 /// The number of inserts whose cache misses overlap while an index is built.
 const BUILD_BATCH_SIZE: usize = 256;
+/// The rows whose hashes are in memory at once meanwhile, at 16 bytes each.
+const BUILD_ROUND_SIZE: usize = 1 << 21;
+/// A shard with this many entries, as in a table of 33 million, grows by a fifth instead of a half.
+/// That saves a fifth of its memory, and takes twice as many rehashes.
+const LARGE_SHARD_ENTRY_COUNT: usize = 1 << 15;
 
 /// The position of an account in opening order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +86,9 @@ impl Shard {
 
     fn insert(&mut self, slot: u64) {
         if self.used_count * 5 >= self.slots.len() * 4 {
-            let old = std::mem::replace(self, Self::new(self.used_count * 5 / 4));
+            let is_large = self.used_count >= LARGE_SHARD_ENTRY_COUNT;
+            let entry_count = if is_large { self.used_count } else { self.used_count * 5 / 4 };
+            let old = std::mem::replace(self, Self::new(entry_count));
             old.slots.iter().filter(|&&slot| slot != EMPTY).for_each(|&slot| self.insert(slot));
         }
         self.slots[self.probe((slot >> 32) as u32, |_| false)] = slot;
@@ -97,21 +103,36 @@ pub(crate) struct AccountIndex {
 }
 
 impl AccountIndex {
-    /// Returns the index of the `row_count` distinct `ids`, which are in opening order. Each thread
-    /// reads all of them, and fills its own shards.
-    pub fn build(row_count: usize, ids: impl Iterator<Item = AccountId> + Clone + Sync) -> Self {
+    /// Returns the index of `row_count` rows, whose distinct ids `get_id` returns. In each round, every
+    /// thread hashes a range of the rows, and then inserts all those of its own shards.
+    pub fn build(row_count: usize, get_id: impl Fn(usize) -> AccountId + Sync) -> Self {
         let empty = Self { shards: Vec::new(), hasher: Default::default() };
         let thread_count = choose_thread_count(row_count as u64);
-        let get_bound = |part| part * SHARD_COUNT / thread_count;
-        let Ok(parts) = map_in_parallel(0..thread_count, thread_count, |part| {
-            let hashes = ids.clone().map(|id| empty.hash_id(id));
-            Ok::<_, Infallible>(build_shards(
-                get_bound(part)..get_bound(part + 1),
-                row_count,
-                hashes,
-            ))
-        });
-        Self { shards: parts.into_iter().flatten().collect(), ..empty }
+        let group_size = SHARD_COUNT.div_ceil(thread_count);
+        let create_shard = |_| Ok::<_, Infallible>(Shard::new(row_count / SHARD_COUNT));
+        let Ok(mut shards) = map_in_parallel(0..SHARD_COUNT, thread_count, create_shard);
+        for round_start in (0..row_count).step_by(BUILD_ROUND_SIZE) {
+            let round_end = row_count.min(round_start + BUILD_ROUND_SIZE);
+            let range_size = (round_end - round_start).div_ceil(thread_count);
+            let starts = (round_start..round_end).step_by(range_size);
+            let Ok(ranges) = map_in_parallel(starts, thread_count, |start| {
+                let create_group = |_| Vec::with_capacity(range_size / thread_count * 9 / 8);
+                let mut groups = Vec::from_iter((0..thread_count).map(create_group));
+                for position in start..round_end.min(start + range_size) {
+                    let hash = empty.hash_id(get_id(position));
+                    groups[hash.shard_index() / group_size].push((hash, RowIndex(position as u32)));
+                }
+                Ok::<_, Infallible>(groups)
+            });
+            let groups = shards.chunks_mut(group_size).enumerate();
+            let Ok(_) = map_in_parallel(groups, thread_count, |(group_index, shards)| {
+                for groups in &ranges {
+                    insert_entries(shards, group_index * group_size, &groups[group_index]);
+                }
+                Ok::<_, Infallible>(())
+            });
+        }
+        Self { shards, ..empty }
     }
 
     #[inline]
@@ -167,39 +188,38 @@ pub(crate) fn prefetch_word(word: &u64) {
     std::hint::black_box(*word);
 }
 
-/// Returns the shards in `range` of an index whose `row_count` rows have `hashes`.
-fn build_shards(
-    range: Range<usize>,
-    row_count: usize,
-    hashes: impl Iterator<Item = IdHash>,
-) -> Vec<Shard> {
-    let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
-    let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
-        let get_offset = |hash: IdHash| hash.shard_index() - range.start;
+/// Inserts `entries` into `shards`, the first of which has `first_shard_index`.
+fn insert_entries(shards: &mut [Shard], first_shard_index: usize, entries: &[(IdHash, RowIndex)]) {
+    let get_offset = |hash: IdHash| hash.shard_index() - first_shard_index;
+    for batch in entries.chunks(BUILD_BATCH_SIZE) {
         batch.iter().for_each(|&(hash, _)| _ = shards[get_offset(hash)].prefetch_window(hash));
         batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
-    };
-    let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);
-    hashes.enumerate().for_each(|(position, hash)| {
-        // A branch on the shard would be mispredicted.
-        batch[length] = (hash, RowIndex(position as u32));
-        length += usize::from(hash.shard_index().wrapping_sub(range.start) < range.len());
-        if length == BUILD_BATCH_SIZE {
-            insert_batch(&batch);
-            length = 0;
-        }
-    });
-    insert_batch(&batch[..length]);
-    shards
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn get_id(position: usize) -> AccountId {
+        AccountId::from_bits(position as u64)
+    }
+
+    #[test]
+    fn built_index_has_each_row_for_any_number_of_threads_and_rounds() {
+        for row_count in [1, 1000, 3 << 16, 7 << 16, BUILD_ROUND_SIZE + 3] {
+            let index = AccountIndex::build(row_count, get_id);
+            assert_eq!(index.shards.iter().map(|it| it.used_count).sum::<usize>(), row_count);
+            for position in 0..row_count {
+                let row = RowIndex(position as u32);
+                assert_eq!(index.find(index.hash_id(get_id(position)), |it| it == row), Some(row));
+            }
+        }
+    }
+
     #[test]
     fn equal_hashes_at_the_end_of_a_shard_stay_distinct_through_growth() {
-        let (mut index, hash) = (AccountIndex::build(0, std::iter::empty()), IdHash(u64::MAX));
+        let (mut index, hash) = (AccountIndex::build(0, get_id), IdHash(u64::MAX));
         for row in (0..200).map(RowIndex) {
             assert_eq!(index.find(hash, |found| found == row), None);
             index.insert(hash, row);
@@ -211,7 +231,7 @@ mod tests {
 
     #[test]
     fn every_id_has_a_candidate_with_its_fingerprint() {
-        let mut index = AccountIndex::build(0, std::iter::empty());
+        let mut index = AccountIndex::build(0, get_id);
         let ids = (0..100_000).map(AccountId::from_bits);
         (0..).zip(ids.clone()).for_each(|(row, id)| index.insert(index.hash_id(id), RowIndex(row)));
         let get_fingerprint = |id| index.hash_id(id).fingerprint();

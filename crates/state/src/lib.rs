@@ -36,4 +36,4 @@ pub use ledger::{Execution, Ledger, SigningPoint};
 pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
 pub use results::{BlockResults, CommandResult, EventGroup, ResolvedRun};
 pub use root::encode_installed_accounts;
-pub use snapshot::Snapshot;
+pub use snapshot::{ChunkEncoder, Snapshot};

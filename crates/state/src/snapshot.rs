@@ -184,38 +184,71 @@ impl Snapshot {
         ((0..row_count).step_by(stride).filter(is_changed).count() * stride) as u64
     }
 
-    /// Returns the chunks of a delta from the base at `base_height`, or of a base if that is 0.
-    /// Each page is released as soon as it is encoded, so that execution need not copy it.
-    ///
-    /// # Panics
-    /// If the balances do not add up to the totals.
+    /// Returns all chunks of [`Self::into_encoder`].
     pub fn encode_chunks(self, base_height: u64) -> Vec<Vec<u8>> {
+        self.into_encoder(base_height).collect()
+    }
+
+    /// Iterates over the chunks of a delta from the base at `base_height`, or of a base if that is 0.
+    pub fn into_encoder(self, base_height: u64) -> ChunkEncoder {
         let summary = Summary { base_height, ..self.summary };
-        let totals = summary.totals.clone();
-        let (mut chunks, mut sums) = (vec![summary.encode_chunk()], BalanceSums::default());
-        let (mut pages, mut chunk) =
-            (self.pages.into_iter().map(FrozenPage::into_rows), AccountChunk(Vec::new()));
-        let mut buffer = Vec::new();
-        while pages.len() > 0 {
-            let (mut previous, mut skipped_count) = (create_zero_row(), 0);
-            for page in pages.by_ref().take(PAGES_PER_CHUNK) {
-                sums.add_rows(&page);
-                for row in page.iter() {
-                    if row.changed_height() > base_height {
-                        chunk.0.push(StoredRow::new(row, &previous, skipped_count));
-                        (previous, skipped_count) = (*row, 0);
-                    } else {
-                        skipped_count += 1;
-                    }
+        ChunkEncoder {
+            base_height,
+            totals: summary.totals.clone(),
+            summary: Some(summary),
+            pages: self.pages.into_iter(),
+            sums: BalanceSums::default(),
+            chunk: AccountChunk(Vec::new()),
+            buffer: Vec::new(),
+        }
+    }
+}
+
+/// Releases each page as soon as it is encoded, so that execution need not copy it. It panics before
+/// it returns the last chunk if the balances do not add up to the totals.
+pub struct ChunkEncoder {
+    base_height: u64,
+    /// Present until the first chunk.
+    summary: Option<Summary>,
+    totals: BTreeMap<Currency, Totals>,
+    pages: std::vec::IntoIter<FrozenPage>,
+    sums: BalanceSums,
+    chunk: AccountChunk,
+    buffer: Vec<u8>,
+}
+
+impl ChunkEncoder {
+    fn encode_rows(&mut self) -> Vec<u8> {
+        let (mut previous, mut skipped_count) = (create_zero_row(), 0);
+        self.chunk.0.clear();
+        for page in self.pages.by_ref().take(PAGES_PER_CHUNK).map(FrozenPage::into_rows) {
+            self.sums.add_rows(&page);
+            for row in page.iter() {
+                if row.changed_height() > self.base_height {
+                    self.chunk.0.push(StoredRow::new(row, &previous, skipped_count));
+                    (previous, skipped_count) = (*row, 0);
+                } else {
+                    skipped_count += 1;
                 }
             }
-            chunk.encode_into(&mut buffer);
-            chunks.push(buffer.clone());
-            buffer.clear();
-            chunk.0.clear();
         }
-        assert!(sums.matches(&totals), "the balances differ from the totals");
-        chunks
+        self.buffer.clear();
+        self.chunk.encode_into(&mut self.buffer);
+        self.buffer.clone()
+    }
+}
+
+impl Iterator for ChunkEncoder {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        let summary = self.summary.take().map(Summary::encode_chunk);
+        let chunk = summary.or_else(|| (self.pages.len() > 0).then(|| self.encode_rows()))?;
+        assert!(
+            self.pages.len() > 0 || self.sums.matches(&self.totals),
+            "the balances differ from the totals"
+        );
+        Some(chunk)
     }
 }
 
