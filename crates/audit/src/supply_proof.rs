@@ -14,7 +14,7 @@ pub fn verify_supply_proof(document: &api::SupplyProof, root: Hash) -> Result<()
     let proof: TransferProof = decode_evidence(&document.proof)?;
     verify_checkpoint(&proof, root)?;
     let ([step], None) = (&proof.steps[..], &proof.outcome) else {
-        return Err(report_other_step());
+        return Err(create_unexpected_step_error());
     };
     verify_step(0, step, &proof.checkpoint.cut)?;
     let names = RegionNames(proof.checkpoint.region_names.iter().map(String::as_str).collect());
@@ -28,9 +28,9 @@ fn describe_step(step: &EventProof, names: &RegionNames) -> Result<api::AuditRec
     let (request, reason) = match event {
         Event::Request { request, outcome: Outcome::Settled } => (request, None),
         Event::Request { request, outcome: Outcome::Rejected(reason) } => (request, Some(*reason)),
-        _ => return Err(report_other_step()),
+        _ => return Err(create_unexpected_step_error()),
     };
-    let postings = request.get_supply_postings().ok_or_else(report_other_step)?;
+    let postings = request.get_supply_postings().ok_or_else(create_unexpected_step_error)?;
     let currency = postings.currency;
     let items = postings.get_bulk_items().iter().map(|&(account, amount)| {
         let amount = currency.format_amount(amount).into();
@@ -60,7 +60,7 @@ fn describe_step(step: &EventProof, names: &RegionNames) -> Result<api::AuditRec
     })
 }
 
-fn report_other_step() -> AuditError {
+fn create_unexpected_step_error() -> AuditError {
     let expected = "one issuance or redemption, and no other step".to_owned();
     AuditError::IllegalStep { step: 0, expected }
 }

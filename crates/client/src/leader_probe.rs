@@ -90,7 +90,7 @@ impl LeaderProbe {
             }
             let offset = 1 + *failure_count % (region.replicas.len() - 1);
             let asked_index = (index + offset) % region.replicas.len();
-            if ask_for_leader(region, asked_index, index, connection_class).await.is_none() {
+            if query_leader(region, asked_index, index, connection_class).await.is_none() {
                 *failure_count += 1;
             }
             if is_replaced() {
@@ -104,7 +104,7 @@ impl LeaderProbe {
 
 /// Reports to `region` the leader that the replica at `asked_index` names, unless that is the one at
 /// `silent_index`. Returns `None` without a reply.
-async fn ask_for_leader(
+async fn query_leader(
     region: &Region,
     asked_index: usize,
     silent_index: usize,

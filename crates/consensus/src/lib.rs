@@ -27,9 +27,9 @@ mod message;
 mod output;
 mod quorum;
 mod rejoin;
-mod resumption;
 mod send_queue;
 mod store;
+mod write_fence;
 mod writes;
 
 pub use config::{
@@ -46,4 +46,4 @@ pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, RecoveryState, Tally};
 pub use rejoin::{RejoinWait, Watermark};
-pub use resumption::Resumption;
+pub use write_fence::WriteFence;

@@ -171,7 +171,7 @@ impl<S: GatewayStore> Context<'_, S> {
     }
 
     /// A stopped peer's leader can have a key that only a fork of its member sets lists. It then has
-    /// the session of a removed replica, which carries only the control lane.
+    /// the session of a removed replica, which carries only the control priority class.
     fn send_response(&self, response: ClosureAnswer, outputs: &mut Outputs) {
         let priority_class = if has_alarm(self.view, self.peer) {
             PriorityClass::Control
@@ -228,7 +228,7 @@ impl Exchange {
                 .clamp(MAX_CHANNEL_BATCH_SIZE, MAX_KEY_COUNT);
             let holds = context.read_holds(self.judged_count, key_count)?;
             let query = ClosureQuery::Decisions(holds.iter().map(Transfer::get_key).collect());
-            // A session with a replica that only a fork of the member sets lists has no other lane.
+            // A session with a replica that only a fork of the member sets lists has no other priority class.
             outputs.send(peer, PriorityClass::Control, &Message::ClosureQuery(query));
         }
         Ok(())
@@ -256,7 +256,7 @@ impl Exchange {
         let hold_count =
             (undecided.len() + events.len()).min(MAX_KEY_COUNT + MAX_CHANNEL_BATCH_SIZE);
         let verdicts = Evidence { view, head, final_count, undecided, events, checkpointed_count }
-            .judge_holds(first_sequence, &context.read_holds(first_sequence, hold_count)?);
+            .evaluate_holds(first_sequence, &context.read_holds(first_sequence, hold_count)?);
         for (sequence, verdict) in (first_sequence..).zip(&verdicts) {
             if let Verdict::Skip(cause) = verdict {
                 self.log_cause(peer, sequence, cause);

@@ -201,7 +201,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         if let Some(base) = self.pending_base {
             return self.fill_log(base, outputs);
         }
-        self.hand_over_if_stale(now, cut, heads);
+        self.transfer_leadership_if_stale(now, cut, heads);
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -348,7 +348,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
-    fn hand_over_if_stale(&mut self, now: Now, cut: &Cut, heads: &HeadReceiver) {
+    fn transfer_leadership_if_stale(&mut self, now: Now, cut: &Cut, heads: &HeadReceiver) {
         if !self.consensus.get_status().is_leader {
             self.stale_head = StaleHeadDetector::default();
             return;

@@ -40,7 +40,7 @@ const LOSS_PERCENT_PER_ROUND_TRIP: u64 = 6;
 /// An overloaded link loses probes too, so a longer delay counts as a queue at any loss.
 const MAX_RETRANSMISSION_MS: u64 = 1500;
 
-/// How long an answer on [`Lane::Control`] takes.
+/// How long an answer on [`PriorityClass::Control`] takes.
 pub(crate) struct LinkDelay {
     /// The round trip of probes.
     pub rtt_ms: u64,

@@ -6,7 +6,7 @@ use zledger_types::service::TransferRecord;
 use crate::envelope::Envelope;
 use crate::identification::{is_bic, read_id};
 use crate::payment::{check_count, check_totals};
-use crate::quotation::{QueryContext, QueryType};
+use crate::query_fields::{QueryContext, QueryType};
 use crate::resolution::{CancellationReport, CancellationStatus};
 use crate::status_query::{read_group, read_query};
 use crate::xml::Element;
@@ -61,8 +61,8 @@ impl Cancellation {
             }
             Err(reason) => (None, CancellationStatus::Ambiguous(reason.detail)),
         };
-        let Self { id, case_id, query: StatusQuery { quotation, original, .. } } = self;
-        CancellationReport { id, case_id, ids: quotation.ids, original, transfer_id, status }
+        let Self { id, case_id, query: StatusQuery { query_fields, original, .. } } = self;
+        CancellationReport { id, case_id, ids: query_fields.ids, original, transfer_id, status }
     }
 }
 

@@ -10,22 +10,27 @@ use sha2::{Digest, Sha256};
 use zledger_types::{BankIdentifier, PaymentType, TransferId};
 
 use crate::amount::Decimal;
-use crate::spelling::Spelling;
+use crate::canonical_form::CanonicalForm;
 use crate::xml::Element;
 
 /// Children of a transaction that are hashed separately, or that a resend may renew.
 const EXCLUDED_NAMES: [&str; 4] = ["PmtId", "IntrBkSttlmDt", "SttlmTmIndctn", "SplmtryData"];
 
-/// A child of a transaction, encoded in each [`Spelling`]. Clones share the encodings.
+/// A child of a transaction, encoded in each [`CanonicalForm`]. Clones share the encodings.
 #[derive(Clone, Debug)]
-pub(crate) struct EncodedElement([Arc<str>; Spelling::ALL.len()]);
+pub(crate) struct EncodedElement([Arc<str>; CanonicalForm::ALL.len()]);
 
 impl EncodedElement {
     pub fn new(element: &Element) -> Self {
         let mut texts = Vec::<Arc<str>>::new();
-        Self(Spelling::ALL.map(|spelling| {
+        Self(CanonicalForm::ALL.map(|canonical_form| {
             let mut text = String::new();
-            encode_element(spelling.convert_name("", &element.name), element, spelling, &mut text);
+            encode_element(
+                canonical_form.convert_name("", &element.name),
+                element,
+                canonical_form,
+                &mut text,
+            );
             let text =
                 texts.iter().find(|it| ***it == *text).cloned().unwrap_or_else(|| text.into());
             texts.push(text.clone());
@@ -52,10 +57,10 @@ impl Content {
         Self(elements)
     }
 
-    /// Iterates over the spellings whose encodings of the content differ.
-    pub fn list_spellings(&self) -> impl Iterator<Item = Spelling> {
-        Spelling::ALL.into_iter().filter(|&spelling| {
-            let index = spelling as usize;
+    /// Iterates over the canonical forms whose encodings of the content differ.
+    pub fn list_canonical_forms(&self) -> impl Iterator<Item = CanonicalForm> {
+        CanonicalForm::ALL.into_iter().filter(|&canonical_form| {
+            let index = canonical_form as usize;
             !(0..index).any(|other| self.0.iter().all(|it| Arc::ptr_eq(&it.0[other], &it.0[index])))
         })
     }
@@ -65,12 +70,12 @@ impl Content {
         &self,
         id: TransferId,
         texts: impl IntoIterator<Item = &'a str>,
-        spelling: Spelling,
+        canonical_form: CanonicalForm,
     ) -> [u8; 8] {
         let mut digester = Digester::default();
         digester.0.update(id.0);
         texts.into_iter().for_each(|text| digester.add_text(text));
-        self.0.iter().for_each(|element| digester.0.update(&*element.0[spelling as usize]));
+        self.0.iter().for_each(|element| digester.0.update(&*element.0[canonical_form as usize]));
         digester.add_text("");
         digester.finish()
     }
@@ -78,8 +83,13 @@ impl Content {
 
 /// Appends `element` under `name`, with its children in the order of their names, and with one
 /// form for each amount and BIC. Each text has a terminator, which XML text cannot contain.
-fn encode_element(name: &str, element: &Element, spelling: Spelling, output: &mut String) {
-    let (value, mut children) = spelling.convert_content((name, element));
+fn encode_element(
+    name: &str,
+    element: &Element,
+    canonical_form: CanonicalForm,
+    output: &mut String,
+) {
+    let (value, mut children) = canonical_form.convert_content((name, element));
     let (text, currency) = value.map_or(("", ""), |it| (it.get_text(), &it.currency));
     let normalized = match name {
         "BICFI" | "BIC" => text.parse::<BankIdentifier>().ok().map(String::from),
@@ -89,7 +99,9 @@ fn encode_element(name: &str, element: &Element, spelling: Spelling, output: &mu
     let text = normalized.as_deref().unwrap_or(text);
     output.extend([name, "\0", currency, "\0", text, "\0"]);
     children.sort_by_key(|&(name, _)| name);
-    children.into_iter().for_each(|(name, child)| encode_element(name, child, spelling, output));
+    children
+        .into_iter()
+        .for_each(|(name, child)| encode_element(name, child, canonical_form, output));
     output.push('\0');
 }
 

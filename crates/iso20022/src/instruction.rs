@@ -8,12 +8,12 @@ use zledger_types::{
     TransferId, is_placeholder,
 };
 
+use crate::canonical_form::CanonicalForm;
 use crate::details::PaymentDocument;
 use crate::digest::{Content, extend_digest};
 use crate::identification::derive_fallback_id;
 use crate::identity::{Resolution, describe_conflict};
 use crate::party::Party;
-use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
 
@@ -172,7 +172,7 @@ impl Instruction {
         (transfer.amount, transfer.currency) == (self.amount, self.currency)
             && transfer.get_payment().is_some_and(|recorded| {
                 let compute_digest = |it| self.compute_digest(transfer.id, &recorded, it);
-                self.content.list_spellings().any(|it| compute_digest(it) == recorded.digest)
+                self.content.list_canonical_forms().any(|it| compute_digest(it) == recorded.digest)
             })
     }
 
@@ -181,12 +181,12 @@ impl Instruction {
         &self,
         id: TransferId,
         payment: &PaymentDetails,
-        spelling: Spelling,
+        canonical_form: CanonicalForm,
     ) -> [u8; 8] {
         // A UETR is unique forever. A bank may use its other ids again on another day.
         let date = self.settlement_date.as_deref().filter(|_| payment.uetr.is_none());
         let texts = [self.end_to_end_id()].into_iter().chain(date);
-        let digest = self.content.compute_digest(id, texts, spelling);
+        let digest = self.content.compute_digest(id, texts, canonical_form);
         if payment.summary.is_some() {
             return digest;
         }
@@ -213,7 +213,7 @@ impl Instruction {
     pub(crate) fn create_reference(&self, rejection: Option<ReasonCode>) -> Reference {
         let mut payment = self.details.clone();
         payment.rejection_code = rejection.map(|code| code.as_str().to_owned());
-        payment.digest = self.compute_digest(self.id, &payment, Spelling::Unchanged);
+        payment.digest = self.compute_digest(self.id, &payment, CanonicalForm::Unchanged);
         Reference::Payment(payment.into())
     }
 }

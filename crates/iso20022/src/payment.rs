@@ -10,6 +10,7 @@ use uuid::Uuid;
 use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId};
 
 use crate::amount::{Decimal, read_amount};
+use crate::canonical_form::CanonicalForm;
 use crate::details::{MessageFrame, PaymentDocument};
 use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
@@ -18,7 +19,6 @@ use crate::identity::Resolution;
 use crate::instruction::MessageDetails;
 use crate::party::Party;
 use crate::schedule::parse_day;
-use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
@@ -202,7 +202,7 @@ impl PaymentReader<'_> {
                 content_digest: content.compute_digest(
                     TransferId([0; 16]),
                     [payment_type.as_str()],
-                    Spelling::New,
+                    CanonicalForm::New,
                 ),
                 settlement_day: date.and_then(parse_day),
                 is_flagged: self.message.is_flagged,

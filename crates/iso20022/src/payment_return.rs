@@ -26,13 +26,13 @@ use zledger_types::{
 };
 
 use crate::amount::read_amount;
+use crate::canonical_form::CanonicalForm;
 use crate::digest::Content;
 use crate::envelope::Envelope;
 use crate::identification::read_id;
 use crate::party::Party;
 use crate::payment::{GroupAgents, check_count, check_totals, list_transactions};
-use crate::quotation::{QueryContext, QueryType};
-use crate::spelling::Spelling;
+use crate::query_fields::{QueryContext, QueryType};
 use crate::status_query::{read_group, read_query};
 use crate::terms::Terms;
 use crate::xml::Element;
@@ -263,7 +263,7 @@ pub fn report_returns(
             }
             Err(status) => (status, None),
         };
-        let (ids, original) = (item.query.quotation.ids, item.query.original);
+        let (ids, original) = (item.query.query_fields.ids, item.query.original);
         let transfer_id = record.as_ref().map(|record| record.transfer.id);
         TransactionReport { ids, original, transfer_id, status, record, is_received: false }
     };
@@ -311,8 +311,8 @@ pub(crate) fn read_returns(
             end_to_end_id: String::new(),
             instruction_id: None,
             transaction_id: None,
-            uetr: query.quotation.ids.uetr.map(Uuid::into_bytes),
-            digest: content.compute_digest(TransferId([0; 16]), [], Spelling::New),
+            uetr: query.query_fields.ids.uetr.map(Uuid::into_bytes),
+            digest: content.compute_digest(TransferId([0; 16]), [], CanonicalForm::New),
             rejection_code: None,
             origin: None,
             summary: None,

@@ -29,14 +29,14 @@ use zledger_types::{
 
 use crate::identification::{derive_fallback_id, read_id};
 use crate::payment::list_transactions;
-use crate::quotation::{QueryContext, QueryType, Quotation};
+use crate::query_fields::{QueryContext, QueryFields, QueryType};
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
 
 /// One `TxInf`.
 #[derive(Debug)]
 pub struct StatusQuery {
-    pub(crate) quotation: Quotation,
+    pub(crate) query_fields: QueryFields,
     pub(crate) original: Option<MessageHeader>,
     /// Whether the query has a UETR, a `TxId` or `ClrSysRef`.
     is_complete: bool,
@@ -82,8 +82,8 @@ impl StatusQuery {
     /// bank has also received one with the same ids.
     pub fn is_answered_by(&self, transfer: &Transfer, context: QueryContext<'_>) -> bool {
         self.candidate_ids.contains(&transfer.id)
-            && self.quotation.find_mismatch(transfer, context).is_none()
-            && !self.quotation.has_unverified_party(transfer)
+            && self.query_fields.find_mismatch(transfer, context).is_none()
+            && !self.query_fields.has_unverified_party(transfer)
     }
 
     /// Answers the query from those `records` of its transfer ids and keys that the bank may read.
@@ -99,7 +99,7 @@ impl StatusQuery {
             Err(reason) => (PaymentStatus::Unknown(reason), None),
         };
         TransactionReport {
-            ids: self.quotation.ids,
+            ids: self.query_fields.ids,
             original: self.original,
             transfer_id: record.map(|record| record.transfer.id),
             status,
@@ -116,7 +116,7 @@ impl StatusQuery {
         let (mut matches, mut mismatch, mut similar) = (Vec::new(), None, Vec::new());
         for &record in records {
             let is_candidate = self.is_complete && self.candidate_ids.contains(&record.transfer.id);
-            match (is_candidate, self.quotation.find_mismatch(&record.transfer, context)) {
+            match (is_candidate, self.query_fields.find_mismatch(&record.transfer, context)) {
                 (true, None) => matches.push(record),
                 (true, name) => mismatch = mismatch.or(name),
                 (false, None) => similar.push(record),
@@ -125,7 +125,8 @@ impl StatusQuery {
         }
         // The record whose outcome contradicts that of the match, or else a paid one.
         let is_match_paid = matches.first().is_some_and(|record| is_paid(record));
-        let is_exact = self.quotation.ids.uetr.is_some() || self.quotation.transfer_id.is_some();
+        let is_exact =
+            self.query_fields.ids.uetr.is_some() || self.query_fields.transfer_id.is_some();
         let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);
         let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
         let detail = match (&matches[..], mismatch, similar_id) {
@@ -155,7 +156,7 @@ impl StatusQuery {
             }
             ([], None, None)
                 if !self.is_complete
-                    && self.quotation.payment_type == Some(PaymentType::Return) =>
+                    && self.query_fields.payment_type == Some(PaymentType::Return) =>
             {
                 "only ClrSysRef names a return; give it, or resend the pacs.004"
             }
@@ -183,7 +184,7 @@ impl StatusQuery {
     fn has_later_date(&self, record: &TransferRecord) -> bool {
         let time_ms = self.block_times_ms.get(&record.position.height);
         is_paid(record)
-            && time_ms.is_some_and(|&it| self.quotation.has_date_after(&record.transfer, it))
+            && time_ms.is_some_and(|&it| self.query_fields.has_date_after(&record.transfer, it))
     }
 }
 
@@ -201,7 +202,7 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
     let groups = groups.collect::<Result<Vec<_>, _>>()?;
     if message.list_children("TxInf").next().is_none() && !groups.is_empty() {
         // The ledger has no index of messages. A rejection could be taken for that of the payments.
-        let create = |group| create_query(Quotation::default(), Some(group));
+        let create = |group| create_query(QueryFields::default(), Some(group));
         list_transactions(message, "OrgnlGrpInf")?;
         return Ok(groups.into_iter().map(create).collect());
     }
@@ -219,7 +220,7 @@ pub(crate) fn read_query(
     query_type: QueryType,
 ) -> Result<StatusQuery, StatusReason> {
     let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
-    Ok(create_query(Quotation::read(transaction, query_type)?, group.or(default_group)))
+    Ok(create_query(QueryFields::read(transaction, query_type)?, group.or(default_group)))
 }
 
 pub(crate) fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
@@ -227,12 +228,12 @@ pub(crate) fn read_group(group: &Element) -> Result<MessageHeader, StatusReason>
     Ok(MessageHeader { id: require_id("OrgnlMsgId")?, name: require_id("OrgnlMsgNmId")? })
 }
 
-fn create_query(mut quotation: Quotation, original: Option<MessageHeader>) -> StatusQuery {
+fn create_query(mut query_fields: QueryFields, original: Option<MessageHeader>) -> StatusQuery {
     let name = original.as_ref().map_or("", |original| &original.name);
     let mut types = PaymentType::ALL.into_iter().chain([PaymentType::Return]);
     let named_type = types.find(|payment_type| name.starts_with(payment_type.as_str()));
-    quotation.payment_type = named_type;
-    let Quotation { ids, transfer_id, .. } = &quotation;
+    query_fields.payment_type = named_type;
+    let QueryFields { ids, transfer_id, .. } = &query_fields;
     let (mut candidate_ids, mut keys) = (Vec::from_iter(*transfer_id), Vec::new());
     let transaction_id = ids.transaction_id.as_deref().filter(|id| !is_placeholder(id));
     // The ids in a pacs.004 are its original's, so only `ClrSysRef` names a return.
@@ -256,7 +257,7 @@ fn create_query(mut quotation: Quotation, original: Option<MessageHeader>) -> St
         }
     }
     StatusQuery {
-        quotation,
+        query_fields,
         original,
         is_complete,
         is_truncated: false,

@@ -26,7 +26,7 @@ impl BacklogMonitor {
     pub fn handle_view(&mut self, now_ms: u64, region: RegionId, view: &RegionView) {
         let peers = view.peers.iter();
         let replaying = peers.filter(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
-        let cursors = replaying.map(|peer| peer.get_replay_cursor(region));
+        let cursors = replaying.map(|peer| peer.get_drain_cursor(region));
         self.progress = cursors.reduce(u64::wrapping_add);
         self.timer.observe_progress(self.progress, now_ms * 1000);
     }

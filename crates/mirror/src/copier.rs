@@ -1,7 +1,7 @@
-//! Copies an origin's accounts from another holder of the region, when no other region supplies
+//! Copies an origin's accounts from another mirror replica of the region, when no other region supplies
 //! them. Without this, each disk that is lost in an outage would leave one copy fewer.
 //!
-//! The source keeps no state. Each request names the next account id, so any holder can answer it.
+//! The source keeps no state. Each request names the next account id, so any mirror replica can answer it.
 
 use std::io;
 
@@ -14,9 +14,9 @@ use crate::store::{LayerWriter, Store};
 
 /// A copy starts once the origin has been unreadable, without progress, for this long.
 const COPY_DELAY_MS: u64 = 3000;
-/// The next holder is asked after this long.
+/// The next mirror replica is asked after this long.
 const REQUEST_TIMEOUT_MS: u64 = 500;
-/// After this many consecutive requests without a reply, no holder has the origin. That takes 9 s,
+/// After this many consecutive requests without a reply, no mirror replica has the origin. That takes 9 s,
 /// and asks each of them at least twice.
 const MAX_UNANSWERED_COUNT: usize = 2 * MAX_REPLICA_COUNT;
 /// Other work can defer the first copy for long. Readiness waits for its start at most this long,
@@ -38,7 +38,7 @@ pub struct Copier {
     /// The store's height for `origin` at the last poll.
     height: Option<u64>,
     request_at_ms: u64,
-    /// The holder that was asked last, and whether it has answered.
+    /// The mirror replica that was asked last, and whether it has answered.
     source: (u8, bool),
     copy: Option<PartialCopy>,
     unanswered_count: usize,
@@ -62,13 +62,13 @@ impl Copier {
         }
     }
 
-    /// Returns whether no holder answers for the origin. Until then, a checkpoint that is pinned
+    /// Returns whether no mirror replica answers for the origin. Until then, a checkpoint that is pinned
     /// without the origin could become readable, and so unpin its last copy.
     pub fn has_no_source(&self) -> bool {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
-    /// Returns whether the store began without the origin, and another holder may yet supply it.
+    /// Returns whether the store began without the origin, and another mirror replica may yet supply it.
     pub fn is_first_copy_pending(&self, now_ms: u64) -> bool {
         let is_overdue =
             self.current_since_ms.is_some_and(|ms| now_ms >= ms + FIRST_COPY_TIMEOUT_MS);
@@ -76,7 +76,7 @@ impl Copier {
     }
 
     /// Sends a request if one is due. `is_deferred` cancels the copy in favor of other work.
-    /// Unless `is_view_current`, the other holders may be unreachable, or have unpinned the
+    /// Unless `is_view_current`, the other mirror replicas may be unreachable, or have unpinned the
     /// checkpoint in `view`, so their silence does not count.
     pub fn poll_request(
         &mut self,
@@ -112,7 +112,7 @@ impl Copier {
         };
         (self.source, self.request_at_ms) = ((source, false), now_ms + REQUEST_TIMEOUT_MS);
         self.unanswered_count += usize::from(is_view_current);
-        // No holder pins checkpoint 0.
+        // No mirror replica pins checkpoint 0.
         if checkpoint > 0 {
             let request = CopyRequest { origin, checkpoint, first_id: self.get_next_id() };
             outbox.send_to_replica(source, &Message::CopyRequest(request));

@@ -3,7 +3,7 @@
 //! No change of a readmitted region undoes what its lost blocks did, so its copy starts again.
 //!
 //! A new epoch starts above every checkpointed height of the lost blocks. Messages and layers have
-//! only heights, so a holder knows the chain of a height only up to the latest checkpoint that it
+//! only heights, so a mirror replica knows the chain of a height only up to the latest checkpoint that it
 //! has executed. It stores nothing above that, so no copy is extended across an epoch's start.
 
 use std::ops::RangeInclusive;

@@ -1,4 +1,4 @@
-//! What the leader does for one term: it serves other regions, and coordinates its own holders.
+//! What the leader does for one term: it serves other regions, and coordinates its own mirror replicas.
 
 mod coordinator;
 mod feed;
@@ -28,7 +28,7 @@ use crate::message::{
 };
 use crate::{AccountScan, MirrorConfig, MirrorReader};
 
-/// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
+/// Changes up to this size use [`PriorityClass::Control`]. Larger ones are only sent when pulled.
 const MAX_CONTROL_CLASS_BYTES: usize = 8 << 10;
 const MAX_SCAN_SENDERS: usize = MAX_REGION_COUNT + MAX_REPLICA_COUNT;
 
@@ -51,8 +51,13 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     /// See [`Prober::poll_is_drained`].
-    fn poll_is_drained(&mut self, region: RegionId, lane: PriorityClass, sent_at_ms: u64) -> bool {
-        self.prober.poll_is_drained(self.now_ms, (region, lane), sent_at_ms, self.outbox)
+    fn poll_is_drained(
+        &mut self,
+        region: RegionId,
+        priority_class: PriorityClass,
+        sent_at_ms: u64,
+    ) -> bool {
+        self.prober.poll_is_drained(self.now_ms, (region, priority_class), sent_at_ms, self.outbox)
     }
 }
 

@@ -8,8 +8,8 @@
 //! | Role | Runs on | Job |
 //! |---|---|---|
 //! | Origin | the leader | Pushes each seal's changes to the other regions, and answers pulls and scans |
-//! | Coordinator | the leader | Advances the region's holders to a target checkpoint, and proposes it as readable once a majority of the voters has it |
-//! | Holder | every replica | Stores layers of accounts on disk, serves reads, and copies from other holders in an outage |
+//! | Coordinator | the leader | Advances the region's mirror replicas to a target checkpoint, and proposes it as readable once a majority of the voters has it |
+//! | Mirror replica | every replica | Stores layers of accounts on disk, serves reads, and copies from other mirror replicas in an outage |
 //!
 //! Mirrors are recomputable. A lost message, a crash or a damaged file delays the readable
 //! checkpoint, and never causes a wrong answer or stops the replica. The crate reads no clock and

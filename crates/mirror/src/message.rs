@@ -21,11 +21,11 @@ pub enum Message {
     Standby,
     /// Likewise.
     Assignment(u64, u64, Vec<u8>, Vec<u8>),
-    /// From one holder to another, which answers only if it can.
+    /// From one mirror replica to another, which answers only if it can.
     CopyRequest(CopyRequest),
     /// From a leader to the other voters: pushes of the region that no checkpoint has confirmed.
     SharedPushes(RegionId, Vec<LinkedDelta>),
-    /// From a holder to the other members, periodically, until it has the readable checkpoint after
+    /// From a mirror replica to the other members, periodically, until it has the readable checkpoint after
     /// its start or its rebuild. Only in a ledger that was upgraded to protocol version 3.
     Fetching,
 }
@@ -64,27 +64,27 @@ impl SessionId {
     }
 }
 
-/// From a holder to its leader, periodically and after each change.
+/// From a mirror replica to its leader, periodically and after each change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MirrorReplicaStatus {
     /// The number of the last target received, or 0.
     pub target_number: u64,
-    /// The checkpoints that the holder has durably.
+    /// The checkpoints that the mirror replica has durably.
     pub checkpoints: Vec<u64>,
     /// Indexed by region.
     pub origins: Vec<OriginStatus>,
 }
 
-/// A holder's progress on one origin.
+/// A mirror replica's progress on one origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginStatus {
-    /// The highest height whose accounts the holder has exactly.
+    /// The highest height whose accounts the mirror replica has exactly.
     pub height: u64,
     /// The scan in progress, and the number of its chunks that are written.
     pub scan: Option<(SessionId, u64)>,
 }
 
-/// From a leader to a holder, except that any holder can send a [`CopyReply`].
+/// From a leader to a mirror replica, except that any mirror replica can send a [`CopyReply`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MirrorReplicaMessage {
     Target(Target),
@@ -166,7 +166,7 @@ pub struct ScanRequest {
     pub source: Option<SessionId>,
     /// The number of consecutive chunks that need no retransmission.
     pub received_count: u64,
-    /// The number of chunks that the holders have written, which advances the window.
+    /// The number of chunks that the mirror replicas have written, which advances the window.
     pub written_count: u64,
 }
 
@@ -200,11 +200,11 @@ impl Outbox {
     pub fn send_to_region(
         &mut self,
         region: RegionId,
-        lane: PriorityClass,
+        priority_class: PriorityClass,
         message: RegionMessage,
     ) {
         let payload = Message::Region(message).encode().into();
-        self.0.push(MirrorOutput::SendToRegion(region, lane, payload));
+        self.0.push(MirrorOutput::SendToRegion(region, priority_class, payload));
     }
 }
 

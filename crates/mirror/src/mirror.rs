@@ -25,7 +25,7 @@ use crate::unencoded::UnencodedChanges;
 
 /// The memory for recent changes, which the regions share equally.
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
-/// After a disk error, the holder pauses for this long and then reopens its files.
+/// After a disk error, the mirror replica pauses for this long and then reopens its files.
 const REOPEN_DELAY_MS: u64 = 2000;
 
 /// Identifies the replica.
@@ -222,7 +222,7 @@ impl Mirror {
         }
     }
 
-    /// Limits the holder's disk writes, if its store is open.
+    /// Limits the mirror replica's disk writes, if its store is open.
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
         if let Some(mirror_replica) = &mut self.mirror_replica {
             mirror_replica.set_write_rate(bytes_per_second);

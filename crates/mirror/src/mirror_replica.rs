@@ -1,4 +1,4 @@
-//! The holder: applies what its leader sends to the [`Store`], and reports its progress.
+//! The mirror replica: applies what its leader sends to the [`Store`], and reports its progress.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -27,10 +27,10 @@ const STATUS_INTERVAL_MS: u64 = 250;
 const COMMIT_DELAY_MS: u64 = 3000;
 const SCAN_TIMEOUT_MS: u64 = 30_000;
 /// A scan without a chunk for this long no longer defers copies. The leader may have excluded this
-/// holder from it.
+/// mirror replica from it.
 const SCAN_IDLE_MS: u64 = 5000;
-/// After its legacy layers are discarded, a holder waits this long for a scan. A copy could be of
-/// another holder's legacy layers.
+/// After its legacy layers are discarded, a mirror replica waits this long for a scan. A copy could be of
+/// another mirror replica's legacy layers.
 const REBUILD_COPY_DELAY_MS: u64 = 10_000;
 
 /// A scan whose chunks are being written.
@@ -275,7 +275,7 @@ impl MirrorReplica {
         }
     }
 
-    /// Asks other holders for the origins that this one cannot serve.
+    /// Asks other mirror replicas for the origins that this one cannot serve.
     pub fn poll_copies(
         &mut self,
         now_ms: u64,

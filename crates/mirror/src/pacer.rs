@@ -1,4 +1,4 @@
-//! A token bucket for a holder's large writes.
+//! A token bucket for a mirror replica's large writes.
 
 use crate::chunk::Chunk;
 

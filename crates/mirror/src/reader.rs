@@ -1,4 +1,4 @@
-//! Reads from any thread, against the state that the holder last published.
+//! Reads from any thread, against the state that the mirror replica last published.
 
 use std::io;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl MirrorReader {
     /// The caller must have obtained `readable_checkpoint` through a linearizable read. At
     /// checkpoint 0 no account exists.
     ///
-    /// Returns `None` if this replica cannot answer, and the caller then asks another holder. That
+    /// Returns `None` if this replica cannot answer, and the caller then asks another mirror replica. That
     /// includes a damaged file, which is then discarded and rebuilt.
     pub fn read(
         &self,

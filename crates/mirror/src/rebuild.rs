@@ -1,8 +1,8 @@
-//! Decides when a holder discards its legacy layers, to fetch the accounts from their origins again.
+//! Decides when a mirror replica discards its legacy layers, to fetch the accounts from their origins again.
 //!
 //! Releases 0.1 and 0.2 could store a seal that a restore of its origin discarded, and nothing shows
-//! whether they did. The holders take turns, and only advances of the readable checkpoint count. A
-//! scan can take longer than a turn, so each holder announces that it is fetching, and an advance
+//! whether they did. The mirror replicas take turns, and only advances of the readable checkpoint count. A
+//! scan can take longer than a turn, so each mirror replica announces that it is fetching, and an advance
 //! does not count while a further discard would leave only a minority with the accounts.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::store::Store;
 
 /// The number of advances between the turns of two members.
 const ADVANCES_PER_TURN: usize = 30;
-/// A holder no longer counts as fetching after this long without a [`Message::Fetching`].
+/// A mirror replica no longer counts as fetching after this long without a [`Message::Fetching`].
 const FETCHING_TIMEOUT_MS: u64 = 5000;
 
 /// See the module documentation.
@@ -26,7 +26,7 @@ pub struct RebuildSchedule {
     advance_count: usize,
     /// Whether the store has lacked the readable checkpoint since it was opened or cleared.
     is_fetching: bool,
-    /// The time of each other holder's last [`Message::Fetching`].
+    /// The time of each other mirror replica's last [`Message::Fetching`].
     fetching_at_ms: BTreeMap<u8, u64>,
 }
 
@@ -78,7 +78,7 @@ impl RebuildSchedule {
         fetching_count > 0 && other_count < fetching_count + members.get_majority()
     }
 
-    /// Returns whether the holder's turn has come, and every origin can answer a scan.
+    /// Returns whether the mirror replica's turn has come, and every origin can answer a scan.
     pub fn poll_is_due(&mut self, now_ms: u64, view: &RegionView, is_deferred: bool) -> bool {
         let has_advanced = view.readable_checkpoint > self.readable_checkpoint;
         self.readable_checkpoint = view.readable_checkpoint;

@@ -1,4 +1,4 @@
-//! A holder's disk state: one stack of layers per origin, and the checkpoints pinned in them.
+//! A mirror replica's disk state: one stack of layers per origin, and the checkpoints pinned in them.
 //!
 //! Changes take effect in memory, and become durable together in [`Store::commit`]. After an I/O
 //! error the store must be dropped and opened again.
@@ -171,7 +171,7 @@ impl Store {
     }
 
     /// Pins and commits `target` if every origin's top layer has the accounts of its head. An
-    /// optional head may be missing if no other holder has its origin (`is_lost`), and the oldest
+    /// optional head may be missing if no other mirror replica has its origin (`is_lost`), and the oldest
     /// pinned checkpoint does not have it either.
     pub fn pin_if_reached(
         &mut self,
@@ -227,7 +227,7 @@ impl Store {
         self.contents.find_state(origin, self.contents.readable_checkpoint).is_some()
     }
 
-    /// Translates another holder's `head` if the top layer has the same accounts, or it has none.
+    /// Translates another mirror replica's `head` if the top layer has the same accounts, or it has none.
     pub fn find_equal_head(&self, origin: usize, head: PinnedHead) -> Option<PinnedHead> {
         let layer_height = self.contents.get_top_height(origin);
         match head.layer_height {

@@ -6,7 +6,7 @@ use zledger_types::{Checkpoint, RegionId};
 
 use crate::epochs::is_epoch_pending;
 
-/// A checkpoint that holders are to reach.
+/// A checkpoint that mirror replicas are to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub number: u64,
@@ -21,7 +21,7 @@ pub struct TargetHead {
     pub accounts_height: u64,
     pub height: u64,
     pub time_ms: u64,
-    /// Whether the region is cut off. If no holder can serve it, they pin the checkpoint without it.
+    /// Whether the region is cut off. If no mirror replica can serve it, they pin the checkpoint without it.
     pub is_optional: bool,
 }
 

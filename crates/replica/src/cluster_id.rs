@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use zledger_consensus::{Entry, get_epoch_number};
 use zledger_storage::Disk;
 
+use crate::checksummed_file::{load_checksummed_file, store_checksummed_file};
 use crate::decode_block;
-use crate::hint_file::{load_hint, store_hint};
 
 const FILE_NAME: &str = "creation-time";
 /// Set in the tag of an epoch, which then exceeds every creation time.
@@ -52,7 +52,9 @@ impl ClusterId {
     }
 
     pub fn load_stored_time(disk: &dyn Disk) -> Option<u64> {
-        load_hint(disk, FILE_NAME).and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes)
+        load_checksummed_file(disk, FILE_NAME)
+            .and_then(|bytes| bytes.try_into().ok())
+            .map(u64::from_le_bytes)
     }
 
     /// Writes the creation time to the file, once it is known and unless the file has it.
@@ -60,7 +62,7 @@ impl ClusterId {
         let stored_time_ms = *self.stored_time_ms.lock();
         if let Some(time_ms) = self.get_creation_time_ms().filter(|&it| Some(it) != stored_time_ms)
         {
-            store_hint(disk, FILE_NAME, &time_ms.to_le_bytes())?.sync()?;
+            store_checksummed_file(disk, FILE_NAME, &time_ms.to_le_bytes())?.sync()?;
             disk.sync_directory()?;
             *self.stored_time_ms.lock() = Some(time_ms);
         }

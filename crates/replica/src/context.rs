@@ -20,7 +20,7 @@ use crate::participation::Participation;
 use crate::peer_versions::PeerVersions;
 use crate::plan_check::PlanQueue;
 use crate::published::{
-    CallStatus, ExecutorStatus, GatewayStatus, MirrorStatus, NodeStatus, Published,
+    CallStatus, ConsensusActorStatus, ExecutorStatus, GatewayStatus, MirrorStatus, Published,
 };
 use crate::read_queue::ReadQueues;
 use crate::sync_monitor::SyncMonitor;
@@ -48,7 +48,7 @@ pub(crate) struct Context {
     pub reads: ReadQueues,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
-    pub consensus_actor: Published<NodeStatus>,
+    pub consensus_actor: Published<ConsensusActorStatus>,
     pub executor: Published<ExecutorStatus>,
     pub gateway: Published<GatewayStatus>,
     pub mirror_actor: Published<MirrorStatus>,

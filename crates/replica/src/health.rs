@@ -16,14 +16,14 @@ use zledger_types::{ProtocolVersion, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
+use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
 use crate::epoch::EpochRecord;
-use crate::hint_file::{load_hint, replace_hint};
 use crate::host_record::HostRecord;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
 /// An empty file that shows a quarantine even if no file can be read.
-const QUARANTINE_MARKER_NAME: &str = "quarantined";
+const QUARANTINE_FLAG_FILE_NAME: &str = "quarantined";
 /// Has the first finding of the [plan check](crate::plan_check), until an operator removes it.
 const WRONG_PLAN_NAME: &str = "wrong-release-plan";
 
@@ -136,9 +136,10 @@ impl Health {
             min_available_bytes: config.settings.min_available_bytes,
             available_bytes: disk.get_available_bytes()?.into(),
             latest_corruption: Mutex::default(),
-            wrong_plan: load_hint(disk, WRONG_PLAN_NAME).map_or_else(OnceLock::new, |cause| {
-                String::from_utf8_lossy(&cause).into_owned().into()
-            }),
+            wrong_plan: load_checksummed_file(disk, WRONG_PLAN_NAME)
+                .map_or_else(OnceLock::new, |cause| {
+                    String::from_utf8_lossy(&cause).into_owned().into()
+                }),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
             unconfirmed_sample: Mutex::default(),
@@ -150,17 +151,17 @@ impl Health {
         // After a killed process or a failed sync, what was read may be only in the page cache, or
         // only in the first copy. `update` would never store it again.
         health.get_identity().store(disk)?;
-        health.store_quarantine_marker()?;
+        health.store_quarantine_flag_file()?;
         Ok(health)
     }
 
-    fn store_quarantine_marker(&self) -> io::Result<()> {
+    fn store_quarantine_flag_file(&self) -> io::Result<()> {
         // Concurrent creations of one file fail.
         let _store_guard = self.store_lock.lock();
-        if self.get_identity().quarantine.is_none() || has_quarantine_marker(&*self.disk)? {
+        if self.get_identity().quarantine.is_none() || has_quarantine_flag_file(&*self.disk)? {
             return Ok(());
         }
-        self.disk.create(QUARANTINE_MARKER_NAME)?;
+        self.disk.create(QUARANTINE_FLAG_FILE_NAME)?;
         self.disk.sync_directory()
     }
 
@@ -194,7 +195,7 @@ impl Health {
                 .update_identity(|identity| {
                     identity.quarantine.get_or_insert_with(|| quarantine.clone());
                 })
-                .and_then(|()| self.store_quarantine_marker()),
+                .and_then(|()| self.store_quarantine_flag_file()),
             None if error.kind() == io::ErrorKind::InvalidData => self.mark_corrupted(error),
             None => Ok(()),
         };
@@ -290,7 +291,7 @@ impl Health {
     pub(crate) fn record_wrong_plan(&self, cause: String) -> io::Result<()> {
         tracing::error!("{cause}");
         match self.wrong_plan.set(cause.clone()) {
-            Ok(()) => replace_hint(&*self.disk, WRONG_PLAN_NAME, cause.as_bytes()),
+            Ok(()) => replace_checksummed_file(&*self.disk, WRONG_PLAN_NAME, cause.as_bytes()),
             Err(_) => Ok(()),
         }
     }
@@ -354,8 +355,8 @@ fn add_corruption(identity: &mut Identity, cause: String) {
     identity.last_damage = Some(truncate_cause(cause));
 }
 
-fn has_quarantine_marker(disk: &dyn Disk) -> io::Result<bool> {
-    Ok(disk.list()?.iter().any(|name| name == QUARANTINE_MARKER_NAME))
+fn has_quarantine_flag_file(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == QUARANTINE_FLAG_FILE_NAME))
 }
 
 /// Without either copy, the replica may have been behind, and its index has an unknown secret.
@@ -367,7 +368,7 @@ fn create_lost_identity(config: &ReplicaConfig) -> io::Result<Identity> {
     let mut identity = Identity::new(&config.signer, DiskOrigin::RolledBack, secret);
     identity.needs_rebuild = true;
     // Of the two kinds, this one tells the operator to keep the directory.
-    identity.quarantine = has_quarantine_marker(&*config.disk)?.then(|| Quarantine {
+    identity.quarantine = has_quarantine_flag_file(&*config.disk)?.then(|| Quarantine {
         kind: QuarantineKind::Divergence,
         cause: "it was quarantined, and both identity files with the cause are damaged".to_owned(),
     });

@@ -14,7 +14,9 @@ use zledger_consensus::LogSource;
 use zledger_storage::Disk;
 use zledger_types::Signer;
 
-use crate::hint_file::{load_hint, replace_hint, store_hint};
+use crate::checksummed_file::{
+    load_checksummed_file, replace_checksummed_file, store_checksummed_file,
+};
 
 /// The copy in the data directory.
 const MISSING_COMMIT_NAME: &str = "missing-commit";
@@ -48,7 +50,7 @@ pub fn get_host_record_name(signer: &Signer) -> String {
 
 /// Returns the entry in the record of `signer`'s replica, if that exists and is intact.
 pub fn load_host_record(key_disk: &dyn Disk, signer: &Signer) -> Option<CommittedEntry> {
-    CommittedEntry::decode(&load_hint(key_disk, &get_host_record_name(signer))?)
+    CommittedEntry::decode(&load_checksummed_file(key_disk, &get_host_record_name(signer))?)
 }
 
 /// Durably removes the record of `signer`'s replica, whose log is shortened on purpose.
@@ -62,10 +64,11 @@ pub(crate) fn reset_host_record(key_directory: &KeyDirectory, signer: &Signer) -
     let name = get_host_record_name(signer);
     // A start also ignores a record that cannot be loaded.
     match key_directory.get_disk() {
-        Ok(disk) if load_hint(disk, &name).is_some() => remove_file(disk, &name).map_err(|error| {
-            let message = format!("cannot remove {name:?} beside the signing key: {error}");
-            io::Error::new(error.kind(), message)
-        }),
+        Ok(disk) if load_checksummed_file(disk, &name).is_some() => remove_file(disk, &name)
+            .map_err(|error| {
+                let message = format!("cannot remove {name:?} beside the signing key: {error}");
+                io::Error::new(error.kind(), message)
+            }),
         _ => Ok(()),
     }
 }
@@ -75,7 +78,7 @@ pub(crate) fn store_missing_commit(disk: &dyn Disk, entry: CommittedEntry) -> io
     if load_missing_commit(disk) == Some(entry) {
         return Ok(());
     }
-    replace_hint(disk, MISSING_COMMIT_NAME, &entry.encode())
+    replace_checksummed_file(disk, MISSING_COMMIT_NAME, &entry.encode())
 }
 
 pub(crate) fn remove_missing_commit(disk: &dyn Disk) -> io::Result<()> {
@@ -83,7 +86,7 @@ pub(crate) fn remove_missing_commit(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn load_missing_commit(disk: &dyn Disk) -> Option<CommittedEntry> {
-    CommittedEntry::decode(&load_hint(disk, MISSING_COMMIT_NAME)?)
+    CommittedEntry::decode(&load_checksummed_file(disk, MISSING_COMMIT_NAME)?)
 }
 
 fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -197,7 +200,7 @@ impl HostRecord {
         drop(state);
         if is_due {
             let result = (self.directory.get_disk())
-                .and_then(|disk| store_hint(disk, &self.name, &entry.encode()))
+                .and_then(|disk| store_checksummed_file(disk, &self.name, &entry.encode()))
                 .and_then(|file| if must_sync { file.sync() } else { Ok(()) });
             let has_unsynced_write = !must_sync || result.is_err();
             self.update_state(Some(entry), has_unsynced_write, result);

@@ -34,7 +34,7 @@ impl<T: Clone> Published<T> {
 
 /// What [`ConsensusActor`](crate::ConsensusActor) publishes.
 #[derive(Clone)]
-pub(crate) struct NodeStatus {
+pub(crate) struct ConsensusActorStatus {
     pub consensus: Status,
     /// Whether writes wait for [`GatewayStatus::head_verdict`].
     pub is_waiting_for_regions: bool,
@@ -48,7 +48,7 @@ pub(crate) struct NodeStatus {
     pub pacer_rate: u64,
 }
 
-impl NodeStatus {
+impl ConsensusActorStatus {
     pub fn new(consensus: Status) -> Self {
         Self {
             consensus,

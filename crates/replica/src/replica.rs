@@ -21,7 +21,7 @@ use crate::limiter::Limiter;
 use crate::participation::Participation;
 use crate::peer_copy::PeerCopy;
 use crate::peer_versions::PeerVersions;
-use crate::published::{ExecutorStatus, MirrorStatus, NodeStatus, Published};
+use crate::published::{ConsensusActorStatus, ExecutorStatus, MirrorStatus, Published};
 use crate::read_queue::ReadQueues;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
@@ -116,7 +116,7 @@ impl<P: Ports> Replica<P> {
         clock.load_record(&*disk, &ports, config.watermark.is_some());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
-            consensus_actor: Published::new(NodeStatus::new(consensus.get_status())),
+            consensus_actor: Published::new(ConsensusActorStatus::new(consensus.get_status())),
             executor: Published::new(ExecutorStatus {
                 executed_time_ms: ledger.time_ms(),
                 are_accounts_confirmed: ledger.height() == 0,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{
-    Configuration, DiskOrigin, Entry, HardState, LogSource, Resumption, has_epoch_boundary,
+    Configuration, DiskOrigin, Entry, HardState, LogSource, WriteFence, has_epoch_boundary,
 };
 use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
@@ -42,7 +42,7 @@ pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -
 /// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
 pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
     has_epoch_boundary(previous_term, entry.term)
-        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+        || WriteFence::from_entry(entry) == Some(WriteFence::Start)
 }
 
 /// Returns the height of the last entry before which the region may have lost blocks: that of a
@@ -72,7 +72,7 @@ pub(crate) fn find_loss_height(
         // A leader appends the mark right after the empty entry of its term.
         if first_height < last_height {
             let second = &log.read_entries(first_height + 1, first_height + 2, u64::MAX)?[0];
-            if Resumption::from_entry(second) == Some(Resumption::Unconfirmed) {
+            if WriteFence::from_entry(second) == Some(WriteFence::Start) {
                 return Ok(if has_payload_below(log, first_height)? { second.index } else { 0 });
             }
         }

@@ -30,7 +30,7 @@ pub(crate) use self::coverage::Coverage;
 use self::derivation::{Derivation, KeyScan};
 pub(crate) use self::pace::ScrubPace;
 use self::position::{load_position, remove_position, store_position};
-use self::replay::Replay;
+use self::replay::LogReplay;
 use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
 use crate::archive::is_archive_error;
 use crate::context::Context;
@@ -96,7 +96,7 @@ struct Chain {
 pub(crate) struct Scrub {
     stage: Stage,
     coverage: Coverage,
-    replay: Option<Replay>,
+    replay: Option<LogReplay>,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
     pub has_failed: bool,
     /// Whether the pass began in an earlier process.
@@ -133,7 +133,7 @@ impl Scrub {
 
     fn step_replay(&mut self, context: &Context) -> io::Result<Option<u64>> {
         if let Some(sample) = context.health.unconfirmed_sample.lock().take() {
-            self.replay = Some(Replay::new(sample, context));
+            self.replay = Some(LogReplay::new(sample, context));
         }
         let cost = self.replay.as_mut().map_or(Ok(None), |replay| replay.run_step(context))?;
         self.replay.take_if(|_| cost.is_none());
@@ -236,7 +236,7 @@ impl Scrub {
                         Err(error) if is_archive_error(&error) => {
                             *coverage =
                                 Coverage::without_archive(history.log.get_first_index() - 1);
-                            derivation.forget_keys();
+                            derivation.discard_keys();
                             return Ok(Some(0));
                         }
                         result => result?,

@@ -11,7 +11,7 @@ use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
 use zledger_types::service::DetourPolicy;
 use zledger_types::{Genesis, Listing, PriorityClass, ProtocolVersion, RegionId, Signer};
-use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
+use zledger_wan::{Authenticate, MemberStatus, PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
 use crate::authenticator::Authenticator;
 use crate::queue::Queued;
@@ -113,11 +113,11 @@ impl Authenticate for Authenticator {
         (region, replica): (u8, u8),
         certificate: &[u8],
         proof: &[u8],
-    ) -> Standing {
+    ) -> MemberStatus {
         match self.find_listing((RegionId(region), replica), certificate, proof) {
-            Listing::Current => Standing::Current,
-            Listing::Retired => Standing::Retired,
-            Listing::Unlisted => Standing::Unlisted,
+            Listing::Current => MemberStatus::Current,
+            Listing::Retired => MemberStatus::Retired,
+            Listing::Unlisted => MemberStatus::Unlisted,
         }
     }
 }

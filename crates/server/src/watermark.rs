@@ -111,15 +111,15 @@ mod tests {
     }
 
     #[test]
-    fn renamed_copy_and_marker_of_an_earlier_release_prove_nothing() {
+    fn renamed_copy_and_watermark_of_an_earlier_release_prove_nothing() {
         let directory = tempfile::tempdir().unwrap();
         let [path, copy] = ["marker", "copy"].map(|name| directory.path().join(name));
-        let open_marker = || WatermarkFile::open_in_boot(&path, "boot".into()).unwrap();
-        open_marker().0.store(b"marker").unwrap();
+        let open_watermark = || WatermarkFile::open_in_boot(&path, "boot".into()).unwrap();
+        open_watermark().0.store(b"marker").unwrap();
         fs::copy(&path, &copy).unwrap();
         fs::rename(&copy, &path).unwrap();
-        assert_eq!(open_marker().1, None);
+        assert_eq!(open_watermark().1, None);
         fs::write(&path, b"boot\x06marker").unwrap();
-        assert_eq!(open_marker().1, None);
+        assert_eq!(open_watermark().1, None);
     }
 }

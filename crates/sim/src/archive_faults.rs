@@ -9,7 +9,7 @@ use crate::world::{Event, World};
 impl World {
     /// May take a destination down until `until_us`, or corruption an object that has a second
     /// copy.
-    pub fn disturb_archive(&mut self, until_us: u64) {
+    pub fn inject_archive_fault(&mut self, until_us: u64) {
         let stores = &self.scenario.archives;
         if stores.is_empty() || self.random.draw_bool(0.7) {
             return;

@@ -202,11 +202,11 @@ impl World {
             return false;
         };
         tracing::info!(%address, "restored a disk");
-        let restores_marker = self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk);
-        let restores_key_disk = restores_marker || self.random.draw_bool(0.5);
+        let restores_watermark = self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk);
+        let restores_key_disk = restores_watermark || self.random.draw_bool(0.5);
         let machine = &mut self.machines[address];
         machine.disk = backup.disk;
-        if restores_marker {
+        if restores_watermark {
             machine.ports.0.watermark.replace(backup.watermark);
         }
         match restores_key_disk {

@@ -189,7 +189,7 @@ impl World {
             self.random.draw_logarithmic(64 * MILLISECOND_US..=self.scenario.max_fault_us);
         let until_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
         tracing::info!(?kind, %address, duration_us, "injecting a fault");
-        self.disturb_archive(until_us);
+        self.inject_archive_fault(until_us);
         match kind {
             FaultKind::Kill => self.restart_processes(&[address]),
             FaultKind::KillSeveral => {

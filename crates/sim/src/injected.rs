@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zledger_consensus::Resumption;
+use zledger_consensus::WriteFence;
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput, GatewayInput};
 use zledger_types::view::RegionView;
 use zledger_types::{Command, Control, OutcomeBatch, Reason, Refusal, RegionId, Transfer};
@@ -97,7 +97,7 @@ impl World {
             (InjectedBug::VoteWithRestoredRegion, Effect::Log(batch)) => {
                 for entry in &mut batch.entries {
                     if entry.term >= HIDDEN_RESTORE_TERM_COUNT
-                        && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+                        && WriteFence::from_entry(entry) == Some(WriteFence::Start)
                     {
                         entry.context.clear();
                     }

@@ -19,7 +19,7 @@ const FAULT_PROBABILITY: f64 = 0.04;
 
 impl World {
     /// May alter a part on its way to the replica `to`, and inject a fault there.
-    pub fn disturb_installation(&mut self, to: Address, message: &mut PeerMessage) {
+    pub fn inject_installation_fault(&mut self, to: Address, message: &mut PeerMessage) {
         let PeerMessage::Snapshot(message) = message else { return };
         let SnapshotMessage::PartReply { part: Some(part), .. } = &mut **message else { return };
         if !self.is_safety_phase() {

@@ -42,7 +42,7 @@ impl Lan {
 
 impl World {
     pub fn send_on_lan(&mut self, from: Address, to: u8, mut message: PeerMessage) {
-        self.disturb_installation(Address { replica: to, ..from }, &mut message);
+        self.inject_installation_fault(Address { replica: to, ..from }, &mut message);
         if self.random.draw_bool(ENCODING_PROBABILITY) {
             let bytes = message.encode();
             self.record_trace(&bytes);

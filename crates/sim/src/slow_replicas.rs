@@ -19,7 +19,7 @@ const MAX_SYNC_US: u64 = 4 * SECOND_US;
 /// From a leader's crash to the next commit.
 const MAX_ELECTION_SYNC_COUNT: u64 = 20;
 /// From the leader's starvation, or from its first slow write, to the next leader.
-const MAX_HANDOVER_US: u64 = 3 * SECOND_US;
+const MAX_LEADERSHIP_TRANSFER_US: u64 = 3 * SECOND_US;
 /// A starved process runs for a twentieth of this.
 const CPU_PERIOD_US: u64 = 100 * MILLISECOND_US;
 
@@ -100,7 +100,7 @@ impl World {
         self.scenario.preemption_probability = 0.0;
         self.run_until(self.now_us + SECOND_US)?;
         self.require_stable_leader(region, &voters)?;
-        self.require_handovers(region)?;
+        self.require_leadership_transfers(region)?;
         self.require_slow_election(region, &voters)?;
         Ok(true)
     }
@@ -137,10 +137,10 @@ impl World {
         Ok(())
     }
 
-    fn require_handovers(&mut self, region: RegionId) -> Verdict {
+    fn require_leadership_transfers(&mut self, region: RegionId) -> Verdict {
         for is_starved in [true, false] {
             let (leader, _) = self.wait_for_leader(region)?;
-            let end_us = self.now_us + 2 * MAX_HANDOVER_US;
+            let end_us = self.now_us + 2 * MAX_LEADERSHIP_TRANSFER_US;
             if is_starved {
                 self.starve_processes(&[leader], end_us);
             } else {
@@ -148,7 +148,7 @@ impl World {
                 self.wait_for_block(region, 2 * SECOND_US)?;
             }
             let condition = format!("leader {leader} is replaced; is_starved: {is_starved}");
-            self.wait_within(MAX_HANDOVER_US, &condition, |world| {
+            self.wait_within(MAX_LEADERSHIP_TRANSFER_US, &condition, |world| {
                 world.find_leader(region).is_some_and(|it| it.replica != leader.replica)
             })?;
             self.run_until(end_us + SECOND_US)?;

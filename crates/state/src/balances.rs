@@ -185,7 +185,7 @@ impl Balances {
     }
 
     /// Returns the row of the payer, if it holds the amount of `transfer`.
-    pub fn find_holder(&self, transfer: &Transfer) -> Option<RowIndex> {
+    pub fn find_payer_with_hold(&self, transfer: &Transfer) -> Option<RowIndex> {
         self.accounts.find(transfer.debit_account).filter(|&index| {
             let row = self.accounts.get(index);
             row.currency() == transfer.currency && row.held >= transfer.amount.get()

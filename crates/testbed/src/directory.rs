@@ -17,12 +17,12 @@ use crate::disk::{self, DirectoryLock};
 use crate::options::{ReplicaName, Topology};
 
 pub(crate) const ENDPOINTS_FILE: &str = "endpoints.env";
-const CREATION_MARKER_FILE: &str = ".creating";
+const CREATION_FLAG_FILE: &str = ".creating";
 
 /// Returns the topology of the cluster in `directory`, or `None` if none has been created there.
 pub fn load_topology(directory: &Path) -> Result<Option<Topology>> {
     let path = directory.join(TRUST_ROOT_FILE);
-    if !path.exists() || directory.join(CREATION_MARKER_FILE).exists() {
+    if !path.exists() || directory.join(CREATION_FLAG_FILE).exists() {
         return Ok(None);
     }
     let genesis = zledger_config::load_trust_root(&path)?;
@@ -69,8 +69,8 @@ impl ClusterDirectory {
 
     /// Marks the directory as incomplete. It fails if creation would overwrite unrelated files.
     pub(crate) fn begin_creation(&self) -> Result<()> {
-        let marker = self.path.join(CREATION_MARKER_FILE);
-        if !marker.exists() {
+        let flag_file = self.path.join(CREATION_FLAG_FILE);
+        if !flag_file.exists() {
             let files = [ClusterFile::FILE_NAME, ENDPOINTS_FILE, CA_CERTIFICATE_FILE, CA_KEY_FILE];
             for name in files.into_iter().chain([CREDENTIALS_DIRECTORY, REPLICAS_DIRECTORY]) {
                 ensure!(
@@ -80,15 +80,15 @@ impl ClusterDirectory {
                 );
             }
         }
-        Ok(zledger_config::write_file(&marker, b"", Access::Public)?)
+        Ok(zledger_config::write_file(&flag_file, b"", Access::Public)?)
     }
 
     pub(crate) fn finish_creation(&self) -> Result<()> {
         // If the marker reappeared after a power loss, the next start would discard the ledger.
-        fs::remove_file(self.path.join(CREATION_MARKER_FILE))
+        fs::remove_file(self.path.join(CREATION_FLAG_FILE))
             .and_then(|()| fs::File::open(&self.path)?.sync_all())
             .with_context(|| {
-                format!("cannot remove {CREATION_MARKER_FILE} from {}", self.path.display())
+                format!("cannot remove {CREATION_FLAG_FILE} from {}", self.path.display())
             })
     }
 }

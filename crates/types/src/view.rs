@@ -298,7 +298,7 @@ impl PeerView {
 
     /// Returns the cursor of the direction with the larger backlog. Live traffic in the other
     /// direction is no progress of the replay.
-    pub fn get_replay_cursor(&self, own_region: RegionId) -> u64 {
+    pub fn get_drain_cursor(&self, own_region: RegionId) -> u64 {
         match self.count_incoming(own_region) > self.count_outgoing() {
             true => self.decided_count,
             false => self.resolved_count,

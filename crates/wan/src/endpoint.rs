@@ -19,7 +19,7 @@ use crate::congestion::RateControllerFactory;
 use crate::connections::AttemptKind;
 use crate::proof::PeerIdentity;
 use crate::tunnel::{self, Tunnel, TunnelSocket};
-use crate::{Authenticate, Identify, RegionDirectory, Standing, StartError, WanConfig};
+use crate::{Authenticate, Identify, MemberStatus, RegionDirectory, StartError, WanConfig};
 
 /// An ALPN name is this prefix and a version. Peers without a common one fail the TLS handshake.
 pub(crate) const ALPN_PREFIX: &str = "zledger-wan/";
@@ -82,16 +82,16 @@ impl Peer {
         self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
     }
 
-    pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
+    pub fn find_member_status(&self, identity: &PeerIdentity) -> MemberStatus {
         let PeerIdentity { replica, certificate, proof } = identity;
         let check = |authenticator: &Arc<dyn Authenticate>| {
             authenticator.check_proof((self.region, *replica), certificate, proof)
         };
-        match self.authenticator.as_ref().map_or(Standing::Current, check) {
-            Standing::Current if self.directory.borrow().retired.contains(replica) => {
-                Standing::Retired
+        match self.authenticator.as_ref().map_or(MemberStatus::Current, check) {
+            MemberStatus::Current if self.directory.borrow().retired.contains(replica) => {
+                MemberStatus::Retired
             }
-            standing => standing,
+            member_status => member_status,
         }
     }
 }

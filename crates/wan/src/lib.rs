@@ -55,7 +55,7 @@ pub use error::StartError;
 pub use handshake::reencode_hello;
 use link::{Link, LinkHandle};
 pub use priority_class::{MAX_MESSAGE_BYTES, PriorityClass, reassemble_messages};
-pub use proof::{Authenticate, Standing};
+pub use proof::{Authenticate, MemberStatus};
 use reachability::Prober;
 pub use reachability::Reachability;
 use tunnel::Tunnel;

@@ -25,7 +25,7 @@ use crate::handshake::{Candidate, Hello};
 use crate::listener::IncomingAttempt;
 use crate::session::{Inbox, Session, SessionHandle};
 use crate::tunnel::TunnelReceiver;
-use crate::{EventHandler, LinkStatistics, PriorityClass, Standing, WanEvent};
+use crate::{EventHandler, LinkStatistics, MemberStatus, PriorityClass, WanEvent};
 use attempts::Attempts;
 use detour::{Detour, DetourChange};
 use dial_schedule::{DIAL_INTERVAL, DialRound, DialSchedule, compute_dial_delay};
@@ -200,7 +200,7 @@ impl Link {
                     true => self.end_session(&error),
                     false => self.reset_link(&error),
                 },
-                _ = directory.changed() => self.recheck_standing(),
+                _ = directory.changed() => self.recheck_member_status(),
                 due = dial_timer.tick(), if !has_session => {
                     // The first tick after a session is late because it was not polled.
                     if self.dial_schedule.has_started() {
@@ -247,17 +247,18 @@ impl Link {
         self.session.as_ref().filter(|_| !self.is_peer_retired).map(|session| session.remote)
     }
 
-    /// Ends a session whose peer no longer has the standing with which it began.
-    fn recheck_standing(&mut self) {
-        let expected = if self.is_peer_retired { Standing::Retired } else { Standing::Current };
+    /// Ends a session whose peer no longer has the member status with which it began.
+    fn recheck_member_status(&mut self) {
+        let expected =
+            if self.is_peer_retired { MemberStatus::Retired } else { MemberStatus::Current };
         if self
             .session
             .as_ref()
-            .is_some_and(|session| self.peer.find_standing(&session.identity) != expected)
+            .is_some_and(|session| self.peer.find_member_status(&session.identity) != expected)
         {
             self.reset_link(&SessionError::Replaced);
         }
-        if self.detour.has_lost_standing() {
+        if self.detour.has_lost_member_status() {
             self.end_detour(&SessionError::Replaced);
         }
     }

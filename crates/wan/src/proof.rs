@@ -12,7 +12,7 @@ pub trait Authenticate: Send + Sync {
 
     /// Checks the `proof` of the (region, replica) in `certificate`.
     /// [`Wan::set_directory`](crate::Wan::set_directory) repeats the check for a session's peer.
-    fn check_proof(&self, replica: (u8, u8), certificate: &[u8], proof: &[u8]) -> Standing;
+    fn check_proof(&self, replica: (u8, u8), certificate: &[u8], proof: &[u8]) -> MemberStatus;
 
     /// Returns the proof for a handshake of [`Wan::probe_region`](crate::Wan::probe_region). It may
     /// add what this replica knows about the replicas of that region.
@@ -31,7 +31,7 @@ pub trait Authenticate: Send + Sync {
 
 /// Which session a remote replica gets.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Standing {
+pub enum MemberStatus {
     /// A full one.
     Current,
     /// A [restricted one](crate::WanEvent::RetiredConnected).

@@ -18,7 +18,7 @@ use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::MAX_PROOF_BYTES;
 use crate::proof::PeerIdentity;
-use crate::{PeerReplica, Standing};
+use crate::{MemberStatus, PeerReplica};
 
 /// The shortest time between two dials of the region.
 const MIN_INTERVAL: Duration = Duration::from_millis(900);
@@ -124,8 +124,10 @@ impl Prober {
         let reply = receive_stream.read_to_end(1 + MAX_PROOF_BYTES).await?;
         let Some((&response, proof)) = reply.split_first() else { return Ok(Reachability::None) };
         Ok(match self.check_proof(&connection, Some(replica), proof)? {
-            Standing::Current if response == Reachability::Active as u8 => Reachability::Active,
-            Standing::Current if response == Reachability::Inactive as u8 => Reachability::Inactive,
+            MemberStatus::Current if response == Reachability::Active as u8 => Reachability::Active,
+            MemberStatus::Current if response == Reachability::Inactive as u8 => {
+                Reachability::Inactive
+            }
             _ => Reachability::None,
         })
     }
@@ -141,10 +143,10 @@ impl Prober {
         let (mut send_stream, mut receive_stream) = connection.accept_bi().await?;
         let proof = receive_stream.read_to_end(MAX_PROOF_BYTES).await?;
         let response = match self.check_proof(&connection, None, &proof)? {
-            Standing::Unlisted => return Ok(()),
-            Standing::Retired => Reachability::None,
-            Standing::Current if is_active => Reachability::Active,
-            Standing::Current => Reachability::Inactive,
+            MemberStatus::Unlisted => return Ok(()),
+            MemberStatus::Retired => Reachability::None,
+            MemberStatus::Current if is_active => Reachability::Active,
+            MemberStatus::Current => Reachability::Inactive,
         };
         send_stream.write_all(&[vec![response as u8], self.create_proof()].concat()).await?;
         send_stream.finish()?;
@@ -163,12 +165,16 @@ impl Prober {
         connection: &Connection,
         expected_replica: Option<u8>,
         proof: &[u8],
-    ) -> Result<Standing, SessionError> {
+    ) -> Result<MemberStatus, SessionError> {
         let (replica, certificate) =
             verify_identity(&self.peer, std::slice::from_ref(connection), expected_replica)?;
         if let Some(authenticator) = &self.peer.authenticator {
             authenticator.handle_announcement(proof);
         }
-        Ok(self.peer.find_standing(&PeerIdentity { replica, certificate, proof: proof.into() }))
+        Ok(self.peer.find_member_status(&PeerIdentity {
+            replica,
+            certificate,
+            proof: proof.into(),
+        }))
     }
 }

@@ -65,14 +65,14 @@ impl BlockRules<'_> {
             }
             AdminAction::IssueCredential { credential, ref record, replaces } => {
                 let table = &mut settings.credentials;
-                credentials::judge_issuance(table, sender, credential, record, replaces)?;
+                credentials::evaluate_issuance(table, sender, credential, record, replaces)?;
                 table.issued.insert(credential, record.clone());
                 if let Some(replaced) = replaces {
                     table.revoked.entry(replaced).or_insert(height);
                 }
             }
             AdminAction::RevokeCredential(credential) => {
-                credentials::judge_revocation(&settings.credentials, sender, credential)?;
+                credentials::evaluate_revocation(&settings.credentials, sender, credential)?;
                 settings.credentials.revoked.entry(credential).or_insert(height);
             }
             AdminAction::ChangeDirectory(ref changes) => {
@@ -102,7 +102,7 @@ impl BlockRules<'_> {
                 settings.drain_countdowns.clear();
             }
             AdminAction::RecordInitialCredentials(ref listed) => {
-                credentials::judge_listing(&settings.credentials, sender, listed)?;
+                credentials::evaluate_listing(&settings.credentials, sender, listed)?;
                 credentials::record_initial(&mut settings.credentials, listed);
                 settings.listing_height = settings.listing_height.or(Some(height));
             }

@@ -8,7 +8,7 @@ use super::{MAX_TABLE_SIZE, require, require_valid};
 
 const MAX_HOLDER_BYTES: usize = 140;
 
-pub fn judge_issuance(
+pub fn evaluate_issuance(
     table: &Credentials,
     sender: CredentialId,
     credential: CredentialId,
@@ -26,10 +26,10 @@ pub fn judge_issuance(
     let Some(replaced) = replaces else { return Ok(()) };
     require_valid(replaced != credential)?;
     check_role(replaced)?;
-    judge_revocation(table, sender, replaced)
+    evaluate_revocation(table, sender, replaced)
 }
 
-pub fn judge_revocation(
+pub fn evaluate_revocation(
     table: &Credentials,
     sender: CredentialId,
     credential: CredentialId,
@@ -40,7 +40,7 @@ pub fn judge_revocation(
 }
 
 /// Judges a `RecordInitialCredentials` command.
-pub fn judge_listing(
+pub fn evaluate_listing(
     table: &Credentials,
     sender: CredentialId,
     listed: &[InitialCredential],

@@ -21,7 +21,7 @@ impl BlockRules<'_> {
         let mut directory =
             settings.directory.as_deref().cloned().unwrap_or_else(|| self.create_directory());
         for change in changes {
-            self.judge_change(&directory, change)?;
+            self.evaluate_change(&directory, change)?;
             let Directory { home_regions, identifiers, settlement_numbers } = &mut directory;
             match change.clone() {
                 DirectoryChange::AddBank { bank, home_region } => {
@@ -53,7 +53,11 @@ impl BlockRules<'_> {
         directory
     }
 
-    fn judge_change(&self, directory: &Directory, change: &DirectoryChange) -> Result<(), Reason> {
+    fn evaluate_change(
+        &self,
+        directory: &Directory,
+        change: &DirectoryChange,
+    ) -> Result<(), Reason> {
         let find_home =
             |bank| directory.home_regions.get(&bank).copied().ok_or(Reason::BankNotFound);
         match *change {

@@ -70,7 +70,12 @@ pub struct Drains {
 }
 
 impl Drains {
-    pub fn note_heal(&mut self, sample: &Sample, directions: &[Direction], wan_bytes: Option<u64>) {
+    pub fn record_heal(
+        &mut self,
+        sample: &Sample,
+        directions: &[Direction],
+        wan_bytes: Option<u64>,
+    ) {
         self.last_heal_at = sample.time;
         self.begin_drain(sample, directions, wan_bytes);
     }

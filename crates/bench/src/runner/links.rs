@@ -160,7 +160,7 @@ impl Runner {
                     self.wait_for_external_change("heal", &healed, is_healed, stage).await?;
             }
         }
-        self.drains.note_heal(&sample, &affected, wan_bytes);
+        self.drains.record_heal(&sample, &affected, wan_bytes);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use zledger_config::{Credential, ServerConfig, get_replica_server_name, identify_replica, layout};
 use zledger_testbed::ReplicaName;
 use zledger_types::ProtocolVersion;
-use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
+use zledger_wan::{Authenticate, MemberStatus, PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
 use crate::credentials::listing::{create_proof, dial_peer_port, forge_replica};
 use crate::support::{TIMEOUT, TestCluster};
@@ -53,8 +53,8 @@ impl Authenticate for FixedProof {
         self.0.clone()
     }
 
-    fn check_proof(&self, _: (u8, u8), _: &[u8], _: &[u8]) -> Standing {
-        Standing::Current
+    fn check_proof(&self, _: (u8, u8), _: &[u8], _: &[u8]) -> MemberStatus {
+        MemberStatus::Current
     }
 }
 

@@ -57,7 +57,7 @@ async fn killed_region_resumes_with_four_replicas() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_lost_its_markers_resumes_with_all_replicas_and_no_operator() {
+async fn region_that_lost_its_watermarks_resumes_with_all_replicas_and_no_operator() {
     check_region_failure(true, 7).await;
 }
 
@@ -130,27 +130,27 @@ async fn wiped_and_restored_replicas_catch_up_and_serve_the_full_history() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Current, RecordState::Current).await;
+    check_restored_disk(WatermarkState::Current, RecordState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Removed, RecordState::Current).await;
+async fn restored_disk_without_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(WatermarkState::Removed, RecordState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn disk_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Restored, RecordState::Current).await;
+async fn disk_restored_with_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(WatermarkState::Restored, RecordState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_machine_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Removed, RecordState::Removed).await;
+async fn restored_machine_without_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(WatermarkState::Removed, RecordState::Removed).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn machine_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Restored, RecordState::Removed).await;
+async fn machine_restored_with_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(WatermarkState::Restored, RecordState::Removed).await;
 }
 
 /// The state of the commit index beside the key.
@@ -161,14 +161,14 @@ enum RecordState {
 }
 
 #[derive(Clone, Copy)]
-enum MarkerState {
+enum WatermarkState {
     Current,
     Removed,
     Restored,
 }
 
 /// Plain Raft elects one of the four replicas that lack the later writes, and so loses them.
-async fn check_restored_disk(marker_state: MarkerState, record_state: RecordState) {
+async fn check_restored_disk(watermark_state: WatermarkState, record_state: RecordState) {
     let cluster = TestCluster::start_one_region().await;
     let (controller, mut record) = (&cluster.controller, Record::open(&cluster).await);
     let script = async |phases: &Phases| {
@@ -181,7 +181,7 @@ async fn check_restored_disk(marker_state: MarkerState, record_state: RecordStat
         let watermark_path = (entries.map(|entry| entry.unwrap().path()))
             .find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("marker-"))
             .unwrap();
-        let marker = std::fs::read(&watermark_path).unwrap();
+        let watermark = std::fs::read(&watermark_path).unwrap();
         controller.save_disk(restored).await.unwrap();
         // A copy cannot be told from the original within the tolerance of file timestamps.
         tokio::time::sleep(Duration::from_millis(300)).await;
@@ -191,10 +191,10 @@ async fn check_restored_disk(marker_state: MarkerState, record_state: RecordStat
         if record_state == RecordState::Removed {
             cluster.remove_commit_record(restored);
         }
-        match marker_state {
-            MarkerState::Current => {}
-            MarkerState::Removed => cluster.remove_watermark(restored),
-            MarkerState::Restored => std::fs::write(watermark_path, marker).unwrap(),
+        match watermark_state {
+            WatermarkState::Current => {}
+            WatermarkState::Removed => cluster.remove_watermark(restored),
+            WatermarkState::Restored => std::fs::write(watermark_path, watermark).unwrap(),
         }
         controller.restore_disk(restored).await.unwrap();
         for replica in stale {

@@ -116,7 +116,7 @@ impl<L: LogSource> Consensus<L> {
         if member == self.config.member {
             return Some(self.rejoin.get_recovery_state());
         }
-        let is_heard = self.is_heard_within(member, self.get_presence_timeout_ticks());
+        let is_heard = self.is_heard_within(member, self.get_liveness_timeout_ticks());
         self.peer_liveness.contacts[usize::from(member)]
             .filter(|_| is_heard)
             .map(|contact| contact.sender.recovery_state)
@@ -127,7 +127,7 @@ impl<L: LogSource> Consensus<L> {
             || self.get_reachable_recovery_state(member).is_some()
     }
 
-    fn get_presence_timeout_ticks(&self) -> u64 {
+    fn get_liveness_timeout_ticks(&self) -> u64 {
         3 * u64::from(self.config.election_ticks)
     }
 

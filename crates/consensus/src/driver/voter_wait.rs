@@ -12,7 +12,7 @@
 use bytes::Bytes;
 
 use super::{Consensus, Sender};
-use crate::{LogPosition, LogSource, MemberMask, RecordedVoters, RecoveryState, Resumption};
+use crate::{LogPosition, LogSource, MemberMask, RecordedVoters, RecoveryState, WriteFence};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -136,18 +136,18 @@ impl<L: LogSource> Consensus<L> {
         voters.filter(|&voter| self.get_reachable_recovery_state(voter).is_none()).collect()
     }
 
-    /// On a new leader, appends [`Resumption::Unconfirmed`] if it had no recovered quorum. The
+    /// On a new leader, appends [`WriteFence::Start`] if it had no recovered quorum. The
     /// entry precedes the term's rejoin entries, so every member that they prove holds it.
     pub(super) fn mark_recovering_election(&mut self) {
         if self.electorate.term == self.raft.term {
-            self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());
+            self.append_entry(WriteFence::Start.encode_context(), Bytes::new());
         }
     }
 
-    /// Appends [`Resumption::Confirmed`], if this member is the leader.
-    pub fn confirm_resumption(&mut self) {
+    /// Appends [`WriteFence::End`], if this member is the leader.
+    pub fn end_write_fence(&mut self) {
         if self.leadership.is_some() {
-            self.append_entry(Resumption::Confirmed.encode_context(), Bytes::new());
+            self.append_entry(WriteFence::End.encode_context(), Bytes::new());
         }
     }
 }

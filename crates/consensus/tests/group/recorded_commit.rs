@@ -60,7 +60,7 @@ fn recovery_declares_the_loss_of_the_recorded_commit() {
 }
 
 #[test]
-fn marker_does_not_prove_a_disk_that_lacks_the_recorded_commit() {
+fn watermark_does_not_prove_a_disk_that_lacks_the_recorded_commit() {
     let mut cluster = Cluster::start(Options::new(3));
     cluster.crash_members(&[0]);
     let index = cluster.get_disk(0).entries.len() as u64 + 1;

@@ -1,11 +1,11 @@
 //! Elections without a silent voter, in a group that has a recovery quorum.
 
-use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryQuorum, Resumption};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryQuorum, WriteFence};
 
 use crate::checker::Violation;
 use crate::cluster::{Cluster, Options};
 use crate::disk::Disk;
-use crate::voter_wait::list_resumptions;
+use crate::voter_wait::list_write_fences;
 
 const TIMEOUT_TICKS: u64 = 1000;
 const QUORUM: RecoveryQuorum = RecoveryQuorum { voter_count: 6, timeout_ticks: TIMEOUT_TICKS };
@@ -40,7 +40,7 @@ fn six_voters_resume_after_the_timeout_and_mark_their_election() {
     cluster.run_ticks(4 * u64::from(cluster.options.election_ticks));
     assert!(cluster.find_leader().is_some());
     cluster.assert_convergence();
-    assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
+    assert_eq!(list_write_fences(&cluster), [WriteFence::Start; 2]);
     cluster.start_members(&[0]);
     cluster.assert_convergence();
 }

@@ -58,7 +58,7 @@ fn any_set_of_slow_disks_elects_within_a_few_syncs() {
 }
 
 #[test]
-fn handover_and_reboot_elect_on_slow_disks() {
+fn leadership_transfer_and_reboot_elect_on_slow_disks() {
     for seed in 0..20 {
         let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
         slow_down_all_disks(&mut cluster, SYNC_STEPS);

@@ -1,6 +1,6 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, Resumption};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, WriteFence};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -20,8 +20,8 @@ fn restore_two_disks(seed: u64) -> Cluster {
     cluster
 }
 
-pub fn list_resumptions(cluster: &Cluster) -> Vec<Resumption> {
-    cluster.checker.committed.iter().filter_map(Resumption::from_entry).collect()
+pub fn list_write_fences(cluster: &Cluster) -> Vec<WriteFence> {
+    cluster.checker.committed.iter().filter_map(WriteFence::from_entry).collect()
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
         assert!(tick_count <= 4 * u64::from(cluster.options.election_ticks), "{tick_count}");
         cluster.assert_convergence();
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
+        assert_eq!(list_write_fences(&cluster), [WriteFence::Start; 2]);
     }
 }
 
@@ -87,7 +87,7 @@ fn recovered_quorum_neither_waits_nor_marks_its_election() {
     cluster.start_members(&[0, 1, 2, 3, 4]);
     cluster.run_ticks(3 * u64::from(cluster.options.election_ticks));
     assert!(cluster.get_status(4).is_recovered);
-    assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed], "only that of the creation");
+    assert_eq!(list_write_fences(&cluster), [WriteFence::Start], "only that of the creation");
 }
 
 #[test]

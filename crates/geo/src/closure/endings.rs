@@ -28,18 +28,18 @@ pub(super) struct Evidence<'a> {
 
 impl Evidence<'_> {
     /// Returns the verdicts on the longest prefix of `holds` that has any.
-    pub fn judge_holds(&self, first_sequence: u64, holds: &[Transfer]) -> Vec<Verdict> {
+    pub fn evaluate_holds(&self, first_sequence: u64, holds: &[Transfer]) -> Vec<Verdict> {
         let (mut undecided, mut events) = (self.undecided.iter().peekable(), self.events.iter());
-        let judge_hold =
+        let evaluate_hold =
             |(sequence, hold): (u64, &Transfer)| match undecided.next_if_eq(&&hold.get_key()) {
-                Some(_) => self.judge_undecided(sequence),
-                None => self.judge_decided(sequence, hold, events.next()?),
+                Some(_) => self.evaluate_undecided(sequence),
+                None => self.evaluate_decided(sequence, hold, events.next()?),
             };
-        (first_sequence..).zip(holds).map_while(judge_hold).collect()
+        (first_sequence..).zip(holds).map_while(evaluate_hold).collect()
     }
 
     /// Returns `None` unless `event` is the decision on the key of `hold`.
-    fn judge_decided(&self, sequence: u64, hold: &Transfer, event: &Event) -> Option<Verdict> {
+    fn evaluate_decided(&self, sequence: u64, hold: &Transfer, event: &Event) -> Option<Verdict> {
         let Event::Decision { sequence: decided_sequence, transfer, refusal, .. } = event else {
             return None;
         };
@@ -61,7 +61,7 @@ impl Evidence<'_> {
     }
 
     /// Judges a hold on which the surviving chain has no decision, and a lost one may have.
-    fn judge_undecided(&self, sequence: u64) -> Option<Verdict> {
+    fn evaluate_undecided(&self, sequence: u64) -> Option<Verdict> {
         let peer = self.head.region;
         // A stopped source misses later checkpoints. Any other has not reused a number.
         let is_double_loss = match self.is_source_stopped() {

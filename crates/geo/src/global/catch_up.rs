@@ -1,6 +1,6 @@
 //! Paces the committed entries that the leader sends to lagging regions.
 //!
-//! They share a lane with heartbeats, statuses and heads. On a narrow link a full window of them
+//! They share a priority class with heartbeats, statuses and heads. On a narrow link a full window of them
 //! would delay those for seconds, which ends routes and deposes the leader.
 
 use super::CHECKPOINT_INTERVAL_MS;

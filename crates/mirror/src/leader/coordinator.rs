@@ -1,7 +1,7 @@
-//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority of the
+//! Chooses the checkpoint that the mirror replicas are to reach, and proposes it once a majority of the
 //! voters has it. After any minority's crash, some replica then still serves it.
 //!
-//! A holder can only pin a checkpoint at which it stops, so the leader gives all of them the same
+//! A mirror replica can only pin a checkpoint at which it stops, so the leader gives all of them the same
 //! target, and keeps it until it is readable or evidently out of reach.
 
 use std::collections::BTreeMap;
@@ -15,9 +15,9 @@ use crate::message::{MirrorReplicaMessage, MirrorReplicaStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
 
-/// A holder is unresponsive after this long without a status.
+/// A mirror replica is unresponsive after this long without a status.
 const REPORT_TIMEOUT_MS: u64 = 2000;
-/// Bounds the rate of the holders' commits.
+/// Bounds the rate of the mirror replicas' commits.
 const MIN_TARGET_INTERVAL_MS: u64 = 700;
 /// A target may be unreachable, such as after a scan at a later height.
 const TARGET_TIMEOUT_MS: u64 = 2500;
@@ -134,7 +134,7 @@ impl Coordinator {
         }
     }
 
-    /// A cut-off origin cannot answer a scan, so holders that have all lost it must not wait for it.
+    /// A cut-off origin cannot answer a scan, so mirror replicas that have all lost it must not wait for it.
     fn mark_cut_off_origins(&mut self, target: &mut Target) {
         for (origin, head) in target.heads.iter_mut().enumerate() {
             let Some(head) = head else { continue };

@@ -1,6 +1,6 @@
-//! Advances the holders' copies of one origin to a target head.
+//! Advances the mirror replicas' copies of one origin to a target head.
 //!
-//! A holder gets its changes from the first source that has them: the leader's buffer, the
+//! A mirror replica gets its changes from the first source that has them: the leader's buffer, the
 //! origin's buffer, a third region's buffer if the origin does not reply, and last a scan. While
 //! the origin is cut off, a third region answers that scan from its mirror.
 
@@ -40,9 +40,9 @@ pub struct Feed {
     next_deferred_pull_at_ms: u64,
     /// The third regions that have replied without deltas, in the order in which they get a scan.
     relays: VecDeque<RegionId>,
-    /// For each holder, the `since_height` and the time of the last delta.
+    /// For each mirror replica, the `since_height` and the time of the last delta.
     sent_deltas: BTreeMap<u8, (u64, u64)>,
-    /// A holder takes part in at most one.
+    /// A mirror replica takes part in at most one.
     pub scans: BTreeMap<SessionId, ScanReceiver>,
 }
 
@@ -91,7 +91,7 @@ impl Feed {
         !self.scans.is_empty() || self.gaps.values().any(|gap| gap.needs_scan)
     }
 
-    /// `heights` maps each responsive holder to its height. `needs_relay` allows scans from third
+    /// `heights` maps each responsive mirror replica to its height. `needs_relay` allows scans from third
     /// regions.
     pub fn poll(
         &mut self,
@@ -193,7 +193,7 @@ impl Feed {
         }
     }
 
-    /// Empty holders never share a scan with others, which would then wait for every account.
+    /// Empty mirror replicas never share a scan with others, which would then wait for every account.
     fn start_scan_if_needed(
         &mut self,
         now_ms: u64,

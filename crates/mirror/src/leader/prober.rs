@@ -1,11 +1,11 @@
 //! Distinguishes a lost message from one that still waits in a slow link's queue.
 //!
-//! A timeout cannot, and each needless copy lengthens that queue. A lane delivers in order, so the
-//! reply to a probe shows that the earlier messages on the probe's lane have arrived or are lost.
-//! The same holds for their large replies, which share [`Lane::Background`] with the probe's.
+//! A timeout cannot, and each needless copy lengthens that queue. A priority class delivers in order, so the
+//! reply to a probe shows that the earlier messages on the probe's priority class have arrived or are lost.
+//! The same holds for their large replies, which share [`PriorityClass::Background`] with the probe's.
 //!
 //! A probe is a pull from above every height, which all protocol versions answer without deltas.
-//! Its `since_height` contains its lane and its time.
+//! Its `since_height` contains its priority class and its time.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ const TIME_BITS: u32 = 60;
 
 /// Both are times at which a probe was sent.
 #[derive(Default)]
-struct LaneState {
+struct PriorityClassState {
     last_sent_ms: u64,
     last_answered_ms: u64,
 }
@@ -27,27 +27,27 @@ struct LaneState {
 #[derive(Default)]
 pub struct Prober {
     /// By region and by the bits of `since_height` above [`TIME_BITS`], which are never 0.
-    lanes: BTreeMap<(RegionId, u64), LaneState>,
+    priority_classes: BTreeMap<(RegionId, u64), PriorityClassState>,
 }
 
 impl Prober {
-    /// Returns whether every message that was sent to `region` on `lane` until `sent_at_ms` has
+    /// Returns whether every message that was sent to `region` on `priority_class` until `sent_at_ms` has
     /// arrived or is lost. Otherwise sends a probe, if one is due.
     pub fn poll_is_drained(
         &mut self,
         now_ms: u64,
-        (region, lane): (RegionId, PriorityClass),
+        (region, priority_class): (RegionId, PriorityClass),
         sent_at_ms: u64,
         outbox: &mut Outbox,
     ) -> bool {
-        let lane_bits = lane as u64 + 1;
-        let state = self.lanes.entry((region, lane_bits)).or_default();
+        let priority_class_bits = priority_class as u64 + 1;
+        let state = self.priority_classes.entry((region, priority_class_bits)).or_default();
         let is_drained = state.last_answered_ms > sent_at_ms;
         if !is_drained && now_ms >= state.last_sent_ms + PROBE_INTERVAL_MS {
             state.last_sent_ms = now_ms;
-            let since_height = lane_bits << TIME_BITS | now_ms;
+            let since_height = priority_class_bits << TIME_BITS | now_ms;
             let probe = RegionMessage::Pull { origin: region, since_height, max_height: 0 };
-            outbox.send_to_region(region, lane, probe);
+            outbox.send_to_region(region, priority_class, probe);
         }
         is_drained
     }
@@ -55,7 +55,7 @@ impl Prober {
     /// Ignores a reply to anything but a probe.
     pub fn handle_pull_reply(&mut self, from: RegionId, since_height: u64) {
         let sent_at_ms = since_height % (1 << TIME_BITS);
-        if let Some(state) = self.lanes.get_mut(&(from, since_height >> TIME_BITS))
+        if let Some(state) = self.priority_classes.get_mut(&(from, since_height >> TIME_BITS))
             && (state.last_answered_ms..=state.last_sent_ms).contains(&sent_at_ms)
         {
             state.last_answered_ms = sent_at_ms;

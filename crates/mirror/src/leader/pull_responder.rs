@@ -66,8 +66,9 @@ impl PullResponder {
         }
         // An empty reply answers a probe or starts a scan. Neither may overtake queued data.
         let is_small = (1..=MAX_CONTROL_CLASS_BYTES).contains(&byte_count);
-        let lane = if is_small { PriorityClass::Control } else { PriorityClass::Background };
+        let priority_class =
+            if is_small { PriorityClass::Control } else { PriorityClass::Background };
         let message = RegionMessage::PullReply { origin, since_height, deltas };
-        context.outbox.send_to_region(requester, lane, message);
+        context.outbox.send_to_region(requester, priority_class, message);
     }
 }

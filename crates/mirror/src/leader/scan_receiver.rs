@@ -1,4 +1,4 @@
-//! The requester's end of one scan, which crosses the wide-area link once for several holders.
+//! The requester's end of one scan, which crosses the wide-area link once for several mirror replicas.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use crate::message::{
 
 const MIRROR_REPLICA_WINDOW_CHUNKS: u64 = 1;
 const MIRROR_REPLICA_RETRANSMISSION_TIMEOUT_MS: u64 = 300;
-/// A holder that is this far behind the fastest one is excluded, and gets its own scan later.
+/// A mirror replica that is this far behind the fastest one is excluded, and gets its own scan later.
 const MAX_MIRROR_REPLICA_LAG_MS: u64 = 2000;
 const REQUEST_INTERVAL_MS: u64 = 500;
 /// The scan is abandoned after this long without a new chunk.
@@ -27,7 +27,7 @@ pub struct Relay {
     pub max_height: u64,
 }
 
-/// Acknowledges the sender's chunks, and forwards them to the participating holders.
+/// Acknowledges the sender's chunks, and forwards them to the participating mirror replicas.
 pub struct ScanReceiver {
     origin: RegionId,
     relay: Option<Relay>,
@@ -35,10 +35,10 @@ pub struct ScanReceiver {
     sent_request: Option<(ScanRequest, u64)>,
     /// Known from the first chunk.
     height: Option<u64>,
-    /// The chunks that some holder has not written.
+    /// The chunks that some mirror replica has not written.
     window: BTreeMap<u64, ScanChunk>,
     mirror_replicas: BTreeMap<u8, SendCursor>,
-    /// The fastest holder's written count at `lag_sampled_at_ms`.
+    /// The fastest mirror replica's written count at `lag_sampled_at_ms`.
     lag_sample_count: u64,
     lag_sampled_at_ms: u64,
     received_at_ms: u64,
@@ -97,7 +97,7 @@ impl ScanReceiver {
         }
     }
 
-    /// Records a holder's progress, and excludes it if it has finished or cannot continue.
+    /// Records a mirror replica's progress, and excludes it if it has finished or cannot continue.
     pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: OriginStatus) {
         let Some(cursor) = self.mirror_replicas.get_mut(&mirror_replica) else { return };
         let scan = status.scan.filter(|(scan, _)| *scan == self.request.scan);

@@ -11,7 +11,7 @@ use crate::message::{RegionMessage, RelayScope, ScanChunk, ScanRequest, SessionI
 use crate::store::LayerScan;
 use crate::{AccountScan, MirrorOutput};
 
-/// The largest number of chunks that are sent and not yet written by the holders.
+/// The largest number of chunks that are sent and not yet written by the mirror replicas.
 pub const WINDOW_CHUNKS: u64 = 64;
 /// No chunk is added to a window of this size. It allows 16 MB/s at a round trip of 250 ms.
 const WINDOW_BYTES: usize = 4 << 20;

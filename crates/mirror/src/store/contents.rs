@@ -1,4 +1,4 @@
-//! The layers and checkpoints of one holder at one moment.
+//! The layers and checkpoints of one mirror replica at one moment.
 
 use std::io;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use crate::message::{CopyReply, CopyRequest};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedCheckpoint {
     pub number: u64,
-    /// Indexed by region. The holder's own region, a stopped region and an optional one that
-    /// the holder lacked have `None`.
+    /// Indexed by region. The mirror replica's own region, a stopped region and an optional one that
+    /// the mirror replica lacked have `None`.
     pub heads: Vec<Option<PinnedHead>>,
 }
 

@@ -84,7 +84,7 @@ impl DataFile {
     }
 }
 
-/// All data files of one holder. Files from before a restart are never appended to.
+/// All data files of one mirror replica. Files from before a restart are never appended to.
 pub struct FileSet {
     disk: Arc<dyn Disk>,
     files: BTreeMap<u64, Arc<DataFile>>,

@@ -59,7 +59,7 @@ impl Layer {
         self.corruption.get()
     }
 
-    /// Records a read error, so that the holder discards the layer.
+    /// Records a read error, so that the mirror replica discards the layer.
     pub fn mark_corrupted(&self, error: &io::Error) {
         if self.corruption.set(error.to_string()).is_ok() {
             tracing::warn!(%error, height = self.height(), "a mirror layer is damaged");

@@ -67,11 +67,11 @@ pub struct Cluster {
     pub fault_probability: f64,
     pub are_checkpoints_paused: bool,
     pub wan_bytes: u64,
-    /// The rate of each lane of each link. Messages wait in an unbounded queue.
-    pub lane_bytes_per_ms: u64,
-    /// The time at which each queue is empty, by sender, receiver and lane.
+    /// The rate of each priority class of each link. Messages wait in an unbounded queue.
+    pub priority_class_bytes_per_ms: u64,
+    /// The time at which each queue is empty, by sender, receiver and priority class.
     drained_at_us: BTreeMap<(usize, RegionId, u8), u64>,
-    /// The longest time that a message has spent in a queue of [`Lane::Control`].
+    /// The longest time that a message has spent in a queue of [`PriorityClass::Control`].
     pub max_control_delay_ms: u64,
     pub verified_read_count: u64,
     /// While set, the random reads omit this region, whose mirrors a test has made wrong.
@@ -173,7 +173,7 @@ impl Cluster {
             fault_probability: 0.0,
             are_checkpoints_paused: false,
             wan_bytes: 0,
-            lane_bytes_per_ms: u64::MAX,
+            priority_class_bytes_per_ms: u64::MAX,
             drained_at_us: BTreeMap::new(),
             max_control_delay_ms: 0,
             verified_read_count: 0,
@@ -258,7 +258,7 @@ impl Cluster {
         self.now_ms - start_ms
     }
 
-    /// Runs until every running holder of `regions` serves a checkpoint that does not exist yet.
+    /// Runs until every running mirror replica of `regions` serves a checkpoint that does not exist yet.
     #[track_caller]
     pub fn run_until_current(&mut self, timeout_ms: u64, regions: &[usize]) -> u64 {
         let number = self.checkpoints.len() as u64 + 1;
@@ -398,14 +398,15 @@ impl Cluster {
                     payload: payload.clone(),
                 });
             }
-            MirrorOutput::SendToRegion(to, lane, payload) => {
+            MirrorOutput::SendToRegion(to, priority_class, payload) => {
                 assert!(payload.len() <= 4 << 20);
                 let receiver = &self.regions[to.index()];
                 let is_cut = receiver.is_cut_off || receiver.unheard_region == Some(region);
                 if !is_cut && !self.regions[region].is_cut_off {
                     self.wan_bytes += payload.len() as u64;
                     let create = || Delivery::FromRegion(RegionId(region as u8), payload.clone());
-                    let delay_ms = self.enqueue_message(region, to, lane, payload.len() as u64);
+                    let delay_ms =
+                        self.enqueue_message(region, to, priority_class, payload.len() as u64);
                     self.send(delay_ms + ONE_WAY_DELAY_MS, to.index(), create);
                 }
             }
@@ -425,13 +426,14 @@ impl Cluster {
         &mut self,
         from: usize,
         to: RegionId,
-        lane: PriorityClass,
+        priority_class: PriorityClass,
         byte_count: u64,
     ) -> u64 {
-        let at_us = self.drained_at_us.entry((from, to, lane as u8)).or_default();
-        *at_us = (self.now_ms * 1000).max(*at_us) + byte_count * 1000 / self.lane_bytes_per_ms;
+        let at_us = self.drained_at_us.entry((from, to, priority_class as u8)).or_default();
+        *at_us =
+            (self.now_ms * 1000).max(*at_us) + byte_count * 1000 / self.priority_class_bytes_per_ms;
         let delay_ms = *at_us / 1000 - self.now_ms;
-        if lane == PriorityClass::Control {
+        if priority_class == PriorityClass::Control {
             self.max_control_delay_ms = self.max_control_delay_ms.max(delay_ms);
         }
         delay_ms

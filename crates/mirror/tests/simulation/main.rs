@@ -171,7 +171,7 @@ fn slow_or_dead_mirror_replica_does_not_stop_a_scan() {
 }
 
 #[test]
-fn wiped_holder_is_rebuilt_while_the_others_advance() {
+fn wiped_mirror_replica_is_rebuilt_while_the_others_advance() {
     let mut cluster = start_loaded_cluster(&[100, 300_000, 100]);
     let (start_ms, first) = (cluster.now_ms, cluster.regions[0].view.readable_checkpoint);
     cluster.replace_disk(0, 1, MemoryDisk::new());

@@ -1,4 +1,4 @@
-//! Measures a holder at full scale on the real file system. It needs 2 GB of disk.
+//! Measures a mirror replica at full scale on the real file system. It needs 2 GB of disk.
 //!
 //! `cargo test --release -p zledger-mirror -- --ignored --nocapture`
 

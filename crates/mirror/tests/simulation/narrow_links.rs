@@ -10,7 +10,7 @@ fn assert_no_duplicates(change_accounts: impl Fn(&mut Cluster)) {
     let [expected, actual] = [u64::MAX, NARROW_BYTES_PER_MS].map(|rate| {
         let mut cluster = start_loaded_cluster(&[100, 400_000, 100]);
         cluster.regions.iter_mut().for_each(|region| region.changes_per_signing_point = 0);
-        (cluster.lane_bytes_per_ms, cluster.wan_bytes) = (rate, 0);
+        (cluster.priority_class_bytes_per_ms, cluster.wan_bytes) = (rate, 0);
         change_accounts(&mut cluster);
         cluster.run_for(1000);
         cluster.run_until_current(60_000, ALL_REGIONS);
@@ -30,9 +30,9 @@ fn slow_scan_chunk_is_not_sent_again() {
 }
 
 #[test]
-fn pushes_do_not_accumulate_on_the_control_lane() {
+fn pushes_do_not_accumulate_on_the_control_priority_class() {
     let mut cluster = start_loaded_cluster(&[100, 2000, 100]);
-    cluster.lane_bytes_per_ms = NARROW_BYTES_PER_MS;
+    cluster.priority_class_bytes_per_ms = NARROW_BYTES_PER_MS;
     cluster.regions[1].changes_per_signing_point = 600;
     cluster.run_for(10_000);
     assert!(cluster.max_control_delay_ms < 1200, "{} ms", cluster.max_control_delay_ms);

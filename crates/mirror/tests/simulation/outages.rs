@@ -123,7 +123,7 @@ fn region_that_returns_too_briefly_for_a_pull_does_not_stop_the_readable_checkpo
     assert_progress_in_each_period(400);
 }
 
-/// Region 0 misses a seal of `origin` that only the holders of `relay` have, and no buffer. It then
+/// Region 0 misses a seal of `origin` that only the mirror replicas of `relay` have, and no buffer. It then
 /// reaches every region but `origin`.
 pub fn miss_unbuffered_seal(cluster: &mut Cluster, origin: usize, relay: usize) {
     let regions = 0..cluster.regions.len();
@@ -205,7 +205,7 @@ fn replaced_disk_without_a_leader_does_not_give_up_its_copy() {
 }
 
 #[test]
-fn replaced_disks_stop_waiting_for_a_copy_that_no_holder_has() {
+fn replaced_disks_stop_waiting_for_a_copy_that_no_mirror_replica_has() {
     let mut cluster = start_loaded_cluster(&[200; 3]);
     cluster.regions[0].is_cut_off = true;
     cluster.run_for(2000);

@@ -1,4 +1,4 @@
-//! Injects random faults, then stops them and requires every holder to become current.
+//! Injects random faults, then stops them and requires every mirror replica to become current.
 //!
 //! `MIRROR_SEEDS=N` runs the first `N` seeds instead of the default few.
 

@@ -9,7 +9,7 @@ use crate::outages::{miss_unbuffered_seal, run_with_reads};
 use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT};
 
 const ACCOUNT_COUNT: u64 = 20_000;
-/// Covers the turn of every holder.
+/// Covers the turn of every mirror replica.
 const REBUILD_DURATION_MS: u64 = 230_000;
 
 fn start_legacy_cluster(seed: u64) -> Cluster {
@@ -21,7 +21,7 @@ fn start_legacy_cluster(seed: u64) -> Cluster {
     cluster
 }
 
-/// Activates version 3. The holders of region 1 have the mirrors of another history.
+/// Activates version 3. The mirror replicas of region 1 have the mirrors of another history.
 fn activate_with_wrong_mirrors() -> Cluster {
     let (mut cluster, other) = (start_legacy_cluster(1), start_legacy_cluster(2));
     cluster.run_for(2000);
@@ -78,10 +78,10 @@ fn rebuild_refuses_no_read_and_happens_once() {
     // The buffers no longer reach back to the first seal, and a scan takes longer than a turn.
     cluster.signing_point(2, LARGE_CHANGE_COUNT);
     cluster.run_for(10_000);
-    cluster.lane_bytes_per_ms = 20;
+    cluster.priority_class_bytes_per_ms = 20;
     cluster.set_protocol_version(ProtocolVersion::V3);
     run_with_reads(&mut cluster, REBUILD_DURATION_MS);
-    cluster.lane_bytes_per_ms = u64::MAX;
+    cluster.priority_class_bytes_per_ms = u64::MAX;
     run_with_reads(&mut cluster, REBUILD_DURATION_MS);
     (0..REPLICA_COUNT).for_each(|replica| cluster.start_replica(0, replica));
     cluster.run_until_current(10_000, ALL_REGIONS);
@@ -132,7 +132,7 @@ fn slow_rebuild_keeps_the_mirrors_of_a_majority() {
 }
 
 #[test]
-fn holder_that_crashes_in_its_rebuild_does_not_block_the_others() {
+fn mirror_replica_that_crashes_in_its_rebuild_does_not_block_the_others() {
     let mut cluster = activate_with_wrong_mirrors();
     cluster.truncate_members(1, 3);
     cluster.elect_leader(1, 2);

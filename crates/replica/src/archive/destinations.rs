@@ -104,7 +104,7 @@ impl Archive {
             let address = self.get_store(destination).get_address();
             tracing::error!(%error, address, name, "the archive has failed");
         }
-        self.forget_index(destination, number);
+        self.discard_index(destination, number);
     }
 }
 

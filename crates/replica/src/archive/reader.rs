@@ -113,7 +113,7 @@ impl Archive {
         ObjectIndex::parse(&bytes, self.settings.object_section_count)
     }
 
-    pub(super) fn forget_index(&self, destination: usize, number: u64) {
+    pub(super) fn discard_index(&self, destination: usize, number: u64) {
         self.cache.lock().indexes.retain(|(key, _)| *key != (destination, number));
     }
 

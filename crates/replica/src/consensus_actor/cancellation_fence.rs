@@ -4,7 +4,7 @@
 //! credited it. So the leader records [`Control::SetHeadConfirmed`] as false for every peer before
 //! any other block. The gateway reverts that once the peer has accepted a new head.
 
-use zledger_consensus::{Entry, Resumption};
+use zledger_consensus::{Entry, WriteFence};
 use zledger_types::encoding::Format;
 use zledger_types::{Block, Command, Control, ProtocolVersion};
 
@@ -29,9 +29,7 @@ impl FenceTracker {
         for entry in entries {
             if !entry.payload.is_empty() {
                 (self.has_blocks, self.unfenced_height) = (true, None);
-            } else if self.has_blocks
-                && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
-            {
+            } else if self.has_blocks && WriteFence::from_entry(entry) == Some(WriteFence::Start) {
                 self.unfenced_height = Some(entry.index);
             }
         }

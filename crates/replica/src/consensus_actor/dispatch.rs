@@ -75,7 +75,7 @@ impl ConsensusActor {
     }
 
     fn dispatch_entries(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
-        self.track_resumption(&entries);
+        self.track_write_fence(&entries);
         self.losses.record_entries(&entries);
         self.fence.record_entries(&entries);
         self.execution_window.record_entries(&entries);

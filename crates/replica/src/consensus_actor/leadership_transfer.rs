@@ -1,10 +1,10 @@
 //! Moves the leadership away from a replica that cannot serve.
 //!
-//! The leader and its followers exchange their [`Fitness`]. The leader hands over only to a follower
+//! The leader and its followers exchange their [`ReplicaHealth`]. The leader hands over only to a follower
 //! that has been better for some time, so a fault that all replicas share moves nothing.
 
-mod fitness;
 mod follower_latency;
+mod replica_health;
 mod slow_disk;
 mod starvation;
 
@@ -15,10 +15,10 @@ use futures_channel::oneshot;
 use zledger_consensus::{MemberMask, Status};
 use zledger_types::LATEST_HEIGHT;
 
-use self::fitness::Impairment;
-pub(crate) use self::fitness::Resource;
-pub use self::fitness::{Fitness, Reachability};
 use self::follower_latency::FollowerLatency;
+use self::replica_health::Degradation;
+pub(crate) use self::replica_health::Resource;
+pub use self::replica_health::{Reachability, ReplicaHealth};
 use self::slow_disk::{SlowDiskDetector, is_much_slower};
 use self::starvation::{StarvationMeter, StarvationReport};
 use super::{ConsensusActor, ConsensusActorMessage, TICK_US};
@@ -37,13 +37,13 @@ const MAX_LEADER_LOG_REPLAY_US: u64 = 2_000_000;
 /// An actor's step may wait for this many syncs. So for each follower, those timeouts grow by this
 /// multiple of its own latency.
 const MAX_SYNCS_PER_STEP: u64 = 16;
-/// The time between two handovers of one replica doubles from the first value to the second.
+/// The time between two leadership transfers of one replica doubles from the first value to the second.
 const MIN_BACKOFF_US: u64 = 1_000_000;
 const MAX_BACKOFF_US: u64 = 64_000_000;
-/// It starts again after this long without a handover.
+/// It starts again after this long without a leadership transfer.
 const BACKOFF_RESET_US: u64 = 300_000_000;
 
-impl Impairment {
+impl Degradation {
     /// Returns how long a follower must have been better.
     fn get_delay_us(self) -> u64 {
         match self {
@@ -59,10 +59,10 @@ impl Impairment {
 /// The leader's record of another voter.
 #[derive(Default)]
 struct Follower {
-    fitness: Fitness,
+    replica_health: ReplicaHealth,
     starvation: Option<StarvationReport>,
-    /// The leader's impairment in comparison with it, and the time at which that began.
-    advantage: Option<(Impairment, u64)>,
+    /// The leader's degradation in comparison with it, and the time at which that began.
+    advantage: Option<(Degradation, u64)>,
 }
 
 /// Measures for how long an actor has not taken its inputs.
@@ -89,8 +89,8 @@ impl Ping {
 }
 
 #[derive(Default)]
-pub(super) struct HandoverState {
-    own: Fitness,
+pub(super) struct LeadershipTransferState {
+    own: ReplicaHealth,
     /// The term and the leader that `followers`, the latencies and `replay_start_us` belong to.
     epoch: (u64, Option<u8>),
     /// Since when committed blocks have waited without a break.
@@ -111,11 +111,11 @@ pub(super) struct HandoverState {
     reported_commit_index: u64,
     next_report_us: u64,
     next_poll_us: u64,
-    last_handover_us: u64,
+    last_leadership_transfer_us: u64,
     backoff_us: u64,
 }
 
-impl HandoverState {
+impl LeadershipTransferState {
     fn detect_stall(&mut self, status: &Status, height: u64, now_us: u64) -> bool {
         let [gateway_us, mirror_us, calls_us] =
             self.pings.each_mut().map(|ping| ping.poll_wait_us(now_us));
@@ -160,67 +160,68 @@ impl HandoverState {
         2 * healthy.count() > reports.count()
     }
 
-    /// Returns the reported fitness of `replica`, with each of the leader's impairments that it may share.
-    fn assess_follower(&self, replica: u8, follower: &Follower, now_us: u64) -> Fitness {
+    /// Returns the reported health of `replica`, with each of the leader's degradations that it may share.
+    fn assess_follower(&self, replica: u8, follower: &Follower, now_us: u64) -> ReplicaHealth {
         let (own, latency_us) = (&self.own, self.get_latency_us(replica));
-        let mut fitness = follower.fitness.clone();
-        fitness.is_stalled |=
+        let mut replica_health = follower.replica_health.clone();
+        replica_health.is_stalled |=
             own.is_stalled && self.stall_excess_us < MAX_SYNCS_PER_STEP * latency_us;
         let write_latency_us = latency_us.max(self.commit_latency.get_latency_us());
-        fitness.has_slow_disk = own.has_slow_disk
+        replica_health.has_slow_disk = own.has_slow_disk
             && !(self.detector.is_slower_than(write_latency_us)
                 && self.commit_latency.has_sample_since(self.detector.get_evidence_start_us()));
-        fitness.is_starved = if own.is_starved {
+        replica_health.is_starved = if own.is_starved {
             !self.is_starved_alone(now_us)
                 || !follower.starvation.is_some_and(|it| it.is_healthy_beside(&self.starvation))
         } else {
             follower.starvation.is_some_and(StarvationReport::is_starved)
         };
-        fitness
+        replica_health
     }
 
     /// Returns the followers that the leader should hand over to, each with the reason.
-    fn list_successors(&mut self, now_us: u64) -> Vec<(u8, Impairment)> {
+    fn list_successors(&mut self, now_us: u64) -> Vec<(u8, Degradation)> {
         let mut successors = Vec::new();
         let assessed: Vec<_> =
             self.followers.iter().map(|(&id, it)| self.assess_follower(id, it, now_us)).collect();
-        for ((&replica, Follower { advantage, .. }), fitness) in
+        for ((&replica, Follower { advantage, .. }), replica_health) in
             self.followers.iter_mut().zip(assessed)
         {
-            let impairment = self.own.find_impairment(&fitness);
-            advantage.take_if(|(previous, _)| Some(*previous) != impairment);
-            let Some(impairment) = impairment else { continue };
-            let (_, start_us) = *advantage.get_or_insert((impairment, now_us));
-            if now_us - start_us >= impairment.get_delay_us()
-                && now_us - self.last_handover_us >= self.backoff_us
-                && fitness.can_succeed(&self.own, impairment)
+            let degradation = self.own.find_degradation(&replica_health);
+            advantage.take_if(|(previous, _)| Some(*previous) != degradation);
+            let Some(degradation) = degradation else { continue };
+            let (_, start_us) = *advantage.get_or_insert((degradation, now_us));
+            if now_us - start_us >= degradation.get_delay_us()
+                && now_us - self.last_leadership_transfer_us >= self.backoff_us
+                && replica_health.can_succeed(&self.own, degradation)
             {
-                successors.push((replica, impairment));
+                successors.push((replica, degradation));
             }
         }
         successors
     }
 
-    fn record_handover(&mut self, now_us: u64) {
-        let previous_us = std::mem::replace(&mut self.last_handover_us, now_us);
+    fn record_leadership_transfer(&mut self, now_us: u64) {
+        let previous_us = std::mem::replace(&mut self.last_leadership_transfer_us, now_us);
         let backoff_us = if now_us - previous_us < BACKOFF_RESET_US { self.backoff_us } else { 0 };
         self.backoff_us = (2 * backoff_us).clamp(MIN_BACKOFF_US, MAX_BACKOFF_US);
     }
 
     /// Returns `members` without the followers that vote but can endorse no member set.
     pub fn filter_signers(&self, members: MemberMask) -> MemberMask {
-        let has_key =
-            |replica: &u8| self.followers.get(replica).is_none_or(|it| !it.fitness.lacks_key);
+        let has_key = |replica: &u8| {
+            self.followers.get(replica).is_none_or(|it| !it.replica_health.lacks_key)
+        };
         members.iter().filter(has_key).collect()
     }
 }
 
 impl ConsensusActor {
     /// Times the leader's writes, and does its other work once in each tick.
-    pub(super) fn poll_handover(&mut self, ports: &impl Ports) {
+    pub(super) fn poll_leadership_transfer(&mut self, ports: &impl Ports) {
         let (status, now_us) = (self.consensus.get_status(), ports.now().monotonic_us);
         if status.is_leader && self.context.health.is_stopping.load(Ordering::Relaxed) {
-            return self.hand_over_before_stop();
+            return self.transfer_leadership_before_stop();
         }
         let state = &mut self.leadership_transfer;
         state.starvation.record_poll(now_us);
@@ -244,14 +245,16 @@ impl ConsensusActor {
             if let Some(leader) = status.leader.filter(|_| !status.is_leader) {
                 ports.send((
                     leader,
-                    PeerMessage::ConsensusActor(ConsensusActorMessage::Fitness(state.own.clone())),
+                    PeerMessage::ConsensusActor(ConsensusActorMessage::ReplicaHealth(
+                        state.own.clone(),
+                    )),
                 ));
             }
         }
         state.own.is_stalled =
             state.detect_stall(&status, self.context.history.get_height(), now_us);
         if now_us >= state.next_report_us {
-            self.report_fitness(&status, now_us, ports);
+            self.report_replica_health(&status, now_us, ports);
         }
         if status.is_leader {
             let commit_latency = &mut self.leadership_transfer.commit_latency;
@@ -260,16 +263,22 @@ impl ConsensusActor {
                 let latency = self.leadership_transfer.latencies.entry(replica).or_default();
                 latency.observe(status.last_index, index, now_us);
             }
-            self.hand_over_if_impaired(now_us, ports);
+            self.transfer_leadership_if_degraded(now_us, ports);
         }
     }
 
-    pub(super) fn handle_fitness(&mut self, from: u8, fitness: Fitness, ports: &impl Ports) {
+    pub(super) fn handle_replica_health(
+        &mut self,
+        from: u8,
+        replica_health: ReplicaHealth,
+        ports: &impl Ports,
+    ) {
         let status = self.consensus.get_status();
         if status.is_leader {
-            self.leadership_transfer.followers.entry(from).or_default().fitness = fitness;
+            self.leadership_transfer.followers.entry(from).or_default().replica_health =
+                replica_health;
         } else if status.leader == Some(from) {
-            self.probe_regions(&fitness, ports);
+            self.probe_regions(&replica_health, ports);
         }
     }
 
@@ -280,7 +289,7 @@ impl ConsensusActor {
         }
     }
 
-    fn report_fitness(&mut self, status: &Status, now_us: u64, ports: &impl Ports) {
+    fn report_replica_health(&mut self, status: &Status, now_us: u64, ports: &impl Ports) {
         let (context, state) = (self.context.clone(), &mut self.leadership_transfer);
         state.next_report_us = now_us + REPORT_INTERVAL_US;
         state.reported_commit_index = status.commit_index;
@@ -297,13 +306,17 @@ impl ConsensusActor {
             context.genesis.region_ids().map(|region| ports.get_reachability(region)).collect();
         let lost_percent = state.starvation.finish_interval(now_us);
         state.own.is_starved = state.starvation.is_starved();
-        let fitness = state.own.clone();
+        let replica_health = state.own.clone();
         if status.is_leader {
-            self.probe_regions(&fitness, ports);
+            self.probe_regions(&replica_health, ports);
         }
         for peer in membership.get_current().list_voters().filter(|&it| it != replica) {
             if status.is_leader || status.leader == Some(peer) {
-                self.send_message(peer, ConsensusActorMessage::Fitness(fitness.clone()), ports);
+                self.send_message(
+                    peer,
+                    ConsensusActorMessage::ReplicaHealth(replica_health.clone()),
+                    ports,
+                );
             }
             if status.leader == Some(peer) {
                 self.send_message(peer, ConsensusActorMessage::Starvation(lost_percent), ports);
@@ -313,7 +326,7 @@ impl ConsensusActor {
 
     /// Probes the regions that `leader` does not reach. A follower that reaches one of them also
     /// probes the others, since it must be no worse there.
-    fn probe_regions(&self, leader: &Fitness, ports: &impl Ports) {
+    fn probe_regions(&self, leader: &ReplicaHealth, ports: &impl Ports) {
         let is_candidate = leader.has_worse_link_than(&self.leadership_transfer.own);
         for (region, &reachability) in self.context.genesis.region_ids().zip(&leader.regions) {
             if is_candidate || reachability < Reachability::Leader {
@@ -322,9 +335,11 @@ impl ConsensusActor {
         }
     }
 
-    fn hand_over_before_stop(&mut self) {
+    fn transfer_leadership_before_stop(&mut self) {
         let is_healthy = |follower: &Follower| {
-            follower.fitness.can_succeed(&self.leadership_transfer.own, Impairment::SigningKey)
+            follower
+                .replica_health
+                .can_succeed(&self.leadership_transfer.own, Degradation::SigningKey)
         };
         let healthy =
             self.leadership_transfer.followers.iter().filter(|(_, follower)| is_healthy(follower));
@@ -333,7 +348,7 @@ impl ConsensusActor {
     }
 
     /// Successors are tried in cyclic order, because some faults show only on a leader.
-    fn hand_over_if_impaired(&mut self, now_us: u64, ports: &impl Ports) {
+    fn transfer_leadership_if_degraded(&mut self, now_us: u64, ports: &impl Ports) {
         let mut successors = self.leadership_transfer.list_successors(now_us);
         let own_replica = self.context.replica();
         successors.sort_by_key(|&(replica, cause)| {
@@ -343,7 +358,7 @@ impl ConsensusActor {
             self.consensus.transfer_leadership_to([successor].into_iter().collect());
             if !self.consensus.get_status().is_leader {
                 tracing::warn!(successor, ?cause, "handed over the leadership");
-                self.leadership_transfer.record_handover(now_us);
+                self.leadership_transfer.record_leadership_transfer(now_us);
                 // A stalled gateway would keep its sessions open.
                 return ports.send(WanCommand::Deactivate);
             }
@@ -359,27 +374,30 @@ mod tests {
     const UP: Reachability = Reachability::Leader;
 
     /// Returns the seconds, of the first 200, at which a leader with `own` hands over.
-    fn list_handovers(own: Fitness, get_follower: impl Fn(u64) -> Fitness) -> Vec<u64> {
-        let mut state = HandoverState { own, ..HandoverState::default() };
+    fn list_leadership_transfers(
+        own: ReplicaHealth,
+        get_follower: impl Fn(u64) -> ReplicaHealth,
+    ) -> Vec<u64> {
+        let mut state = LeadershipTransferState { own, ..LeadershipTransferState::default() };
         let hands_over = |&second: &u64| {
-            state.followers.entry(1).or_default().fitness = get_follower(second);
+            state.followers.entry(1).or_default().replica_health = get_follower(second);
             let is_due = !state.list_successors(second * 1_000_000).is_empty();
             if is_due {
-                state.record_handover(second * 1_000_000);
+                state.record_leadership_transfer(second * 1_000_000);
             }
             is_due
         };
         (0..200).filter(hands_over).collect()
     }
 
-    fn create_fitness(regions: [Reachability; 2]) -> Fitness {
-        Fitness { regions: regions.into(), ..Fitness::default() }
+    fn create_replica_health(regions: [Reachability; 2]) -> ReplicaHealth {
+        ReplicaHealth { regions: regions.into(), ..ReplicaHealth::default() }
     }
 
-    /// Runs a leader and six followers for a minute, and returns the millisecond of the first handover.
+    /// Runs a leader and six followers for a minute, and returns the millisecond of the first leadership transfer.
     /// `is_running` takes a replica and a millisecond. The leader is replica 0.
-    fn find_starved_handover_ms(is_running: impl Fn(u8, u64) -> bool) -> Option<u64> {
-        let mut state = HandoverState::default();
+    fn find_starved_leadership_transfer_ms(is_running: impl Fn(u8, u64) -> bool) -> Option<u64> {
+        let mut state = LeadershipTransferState::default();
         let mut replicas: [(StarvationMeter, u64); 7] = Default::default();
         (0..60_000).find(|&now_ms| {
             let now_us = now_ms * 1000;
@@ -407,7 +425,7 @@ mod tests {
     fn starved_leader_hands_over_only_if_most_followers_have_cpu_time() {
         for period_ms in [20, 100, 240] {
             let find_transfer_ms = |starved_count| {
-                find_starved_handover_ms(|replica, now_ms| {
+                find_starved_leadership_transfer_ms(|replica, now_ms| {
                     replica >= starved_count || now_ms < 5200 || now_ms % period_ms < period_ms / 20
                 })
             };
@@ -424,14 +442,14 @@ mod tests {
         for (paused_count, pauses_ms) in [(1, 5000..5280), (1, 5300..5580), (7, 5300..9000)] {
             let is_running =
                 |replica, now_ms| replica >= paused_count || !pauses_ms.contains(&now_ms);
-            assert_eq!(find_starved_handover_ms(is_running), None, "{pauses_ms:?}");
+            assert_eq!(find_starved_leadership_transfer_ms(is_running), None, "{pauses_ms:?}");
         }
     }
 
     #[test]
     fn stall_moves_the_leadership_later_to_a_follower_whose_syncs_could_explain_it() {
-        let own = Fitness { is_stalled: true, ..Fitness::default() };
-        let mut state = HandoverState { own, ..HandoverState::default() };
+        let own = ReplicaHealth { is_stalled: true, ..ReplicaHealth::default() };
+        let mut state = LeadershipTransferState { own, ..LeadershipTransferState::default() };
         for (replica, acknowledged_index) in [(1, 0), (2, 1)] {
             state.followers.insert(replica, Follower::default());
             let latency = state.latencies.entry(replica).or_default();
@@ -439,28 +457,40 @@ mod tests {
         }
         assert!(state.is_lagging(1) && !state.is_lagging(2));
         state.stall_excess_us = 20_000_000;
-        assert_eq!(state.list_successors(0), [(2, Impairment::Stalled)]);
+        assert_eq!(state.list_successors(0), [(2, Degradation::Stalled)]);
         state.stall_excess_us = 70_000_000;
         assert_eq!(state.list_successors(0).len(), 2);
     }
 
     #[test]
-    fn repeated_handovers_back_off() {
-        let own = Fitness { is_stalled: true, ..Fitness::default() };
-        assert_eq!(list_handovers(own, |_| Fitness::default()), [0, 1, 3, 7, 15, 31, 63, 127, 191]);
+    fn repeated_leadership_transfers_back_off() {
+        let own = ReplicaHealth { is_stalled: true, ..ReplicaHealth::default() };
+        assert_eq!(
+            list_leadership_transfers(own, |_| ReplicaHealth::default()),
+            [0, 1, 3, 7, 15, 31, 63, 127, 191]
+        );
     }
 
     #[test]
     fn links_move_the_leadership_only_to_a_follower_that_stays_better_and_is_nowhere_worse() {
-        let find_handover = |get_follower: &dyn Fn(u64) -> Fitness| {
-            list_handovers(create_fitness([DOWN, UP]), get_follower).first().copied()
+        let find_leadership_transfer = |get_follower: &dyn Fn(u64) -> ReplicaHealth| {
+            list_leadership_transfers(create_replica_health([DOWN, UP]), get_follower)
+                .first()
+                .copied()
         };
-        assert_eq!(find_handover(&|_| create_fitness([Reachability::Follower, UP])), Some(10));
-        assert_eq!(find_handover(&|_| create_fitness([DOWN, UP])), None);
-        assert_eq!(find_handover(&|_| create_fitness([UP, DOWN])), None);
-        let flap_link = |second| create_fitness([if second % 9 < 8 { UP } else { DOWN }, UP]);
-        assert_eq!(find_handover(&flap_link), None);
+        assert_eq!(
+            find_leadership_transfer(&|_| create_replica_health([Reachability::Follower, UP])),
+            Some(10)
+        );
+        assert_eq!(find_leadership_transfer(&|_| create_replica_health([DOWN, UP])), None);
+        assert_eq!(find_leadership_transfer(&|_| create_replica_health([UP, DOWN])), None);
+        let flap_link =
+            |second| create_replica_health([if second % 9 < 8 { UP } else { DOWN }, UP]);
+        assert_eq!(find_leadership_transfer(&flap_link), None);
         let disk = Resource { is_short: true, allowance_bytes: 0 };
-        assert_eq!(find_handover(&|_| Fitness { disk, ..create_fitness([UP; 2]) }), None);
+        assert_eq!(
+            find_leadership_transfer(&|_| ReplicaHealth { disk, ..create_replica_health([UP; 2]) }),
+            None
+        );
     }
 }

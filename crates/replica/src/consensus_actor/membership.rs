@@ -76,7 +76,7 @@ impl ConsensusActor {
         match input {
             // A command would wait for the end of a resumption, and its check become outdated.
             MembershipInput::ListCurrent(reply)
-                if self.consensus.get_status().is_leader && self.resumption.is_none() =>
+                if self.consensus.get_status().is_leader && self.write_fence.is_none() =>
             {
                 let check = self.consensus.start_liveness_check();
                 self.membership.requested_checks.extend(check.map(|check| (check, reply)));

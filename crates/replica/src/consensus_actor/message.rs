@@ -12,7 +12,7 @@ use zledger_types::{
 };
 
 use super::clock::ClockMessage;
-use super::leadership_transfer::Fitness;
+use super::leadership_transfer::ReplicaHealth;
 use super::pending::SubmitReply;
 use super::prefetch::PrefetchMessage;
 use super::{Delivery, MembershipInput};
@@ -191,7 +191,8 @@ pub enum ConsensusActorMessage {
         keys: Vec<PaymentKey>,
     },
     /// How well the sender could lead.
-    Fitness(Fitness),
+    #[serde(rename = "Fitness")]
+    ReplicaHealth(ReplicaHealth),
     /// The percentage of the recent time in which the sender did not run.
     Starvation(u8),
     /// Channel batches that travel ahead of their block.
@@ -232,7 +233,7 @@ impl ConsensusActorMessage {
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
-            Self::Fitness(_) => ProtocolVersion::V3,
+            Self::ReplicaHealth(_) => ProtocolVersion::V3,
             Self::Starvation(_) | Self::Prefetch(_) | Self::Epoch(_) | Self::NormalLatency(_) => {
                 ProtocolVersion::V4
             }

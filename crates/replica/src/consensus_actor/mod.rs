@@ -28,8 +28,8 @@ mod proposal;
 mod reads;
 mod recovery_quorum;
 mod repeat_filter;
-mod resumption;
 mod signing_point_timer;
+mod write_fence;
 
 use std::io;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ use self::epoch::EpochState;
 use self::fanout::Fanout;
 use self::intake::Intake;
 pub(crate) use self::intake::is_small;
-use self::leadership_transfer::HandoverState;
+use self::leadership_transfer::LeadershipTransferState;
 pub use self::leadership_transfer::Reachability;
 pub(crate) use self::leadership_transfer::Resource;
 use self::local_writes::LossTracker;
@@ -61,8 +61,8 @@ use self::pacer::Pacer;
 use self::pending::PendingSubmissions;
 use self::prefetch::{Distributor, PrefetchCache};
 use self::reads::Reads;
-pub(crate) use self::resumption::HeadVerdict;
-use self::resumption::{PauseState, UnconfirmedResumption};
+pub(crate) use self::write_fence::HeadVerdict;
+use self::write_fence::{ActiveWriteFence, PauseState};
 use crate::context::Context;
 use crate::log_loader::LogLoader;
 use crate::settings::TICK_US;
@@ -108,9 +108,9 @@ pub struct ConsensusActor {
     leaderless_since_us: Option<u64>,
     clock: ClockState,
     disk: DiskState,
-    leadership_transfer: HandoverState,
+    leadership_transfer: LeadershipTransferState,
     membership: MembershipState,
-    resumption: Option<UnconfirmedResumption>,
+    write_fence: Option<ActiveWriteFence>,
     losses: LossTracker,
     fence: cancellation_fence::FenceTracker,
     pause: PauseState,
@@ -148,9 +148,9 @@ impl ConsensusActor {
             leaderless_since_us: None,
             clock: ClockState::default(),
             disk: DiskState::default(),
-            leadership_transfer: HandoverState::default(),
+            leadership_transfer: LeadershipTransferState::default(),
             membership: MembershipState::default(),
-            resumption: None,
+            write_fence: None,
             losses: LossTracker::new(executed_term),
             pause: PauseState::default(),
             consent: recovery_quorum::ConsentState::default(),
@@ -168,7 +168,9 @@ impl ConsensusActor {
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
             }
-            ConsensusActorMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
+            ConsensusActorMessage::ReplicaHealth(replica_health) => {
+                self.handle_replica_health(from, replica_health, ports)
+            }
             ConsensusActorMessage::Starvation(percent) => {
                 self.handle_starvation(from, percent, ports)
             }
@@ -377,7 +379,7 @@ impl Actor for ConsensusActor {
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
             ConsensusInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
-                self.distributor.forget_follower(replica);
+                self.distributor.remove_follower(replica);
                 if self.epoch.1 == Some(replica) {
                     self.submissions.fail_sent();
                 }
@@ -431,11 +433,11 @@ impl Actor for ConsensusActor {
         self.announce_epoch(ports);
         loop {
             self.poll_disk()?;
-            self.poll_handover(ports);
+            self.poll_leadership_transfer(ports);
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
             self.poll_recovery_quorum(status)?;
-            if !self.poll_resumption(ports.now().monotonic_us) {
+            if !self.poll_write_fence(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
             let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);

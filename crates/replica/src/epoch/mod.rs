@@ -20,7 +20,7 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Hash, MemberSet, ProtocolVersion, PublicKey, RegionId, Request, TreeHead};
 
 use crate::CommittedEntry;
-use crate::hint_file::{load_hint, replace_hint};
+use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
 
 /// The largest length of [`EpochRecord::statement`]. The chain's text adds the epoch and its base.
 pub const MAX_STATEMENT_BYTES: usize = 160;
@@ -75,12 +75,14 @@ impl EpochRecord {
 
     /// Returns the later of the intact copies.
     pub(crate) fn load(disk: &dyn Disk) -> Option<Self> {
-        let load_copy = |name| Self::decode(&load_hint(disk, name)?).ok();
+        let load_copy = |name| Self::decode(&load_checksummed_file(disk, name)?).ok();
         FILE_NAMES.into_iter().filter_map(load_copy).max_by_key(|it| (it.get_number(), it.time_ms))
     }
 
     pub(crate) fn store(&self, disk: &dyn Disk) -> io::Result<()> {
-        FILE_NAMES.into_iter().try_for_each(|name| replace_hint(disk, name, &self.encode()))
+        FILE_NAMES
+            .into_iter()
+            .try_for_each(|name| replace_checksummed_file(disk, name, &self.encode()))
     }
 }
 

@@ -88,7 +88,7 @@ fn hash_record(record: &[u8]) -> Hash {
     }
 }
 
-fn report_foreign_item(name: &str, index: u64) -> io::Error {
+fn create_foreign_item_error(name: &str, index: u64) -> io::Error {
     let message = format!("{DERIVED_PREFIX}{name} has data of another history near item {index}");
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
@@ -207,7 +207,7 @@ impl HashedFile {
     }
 
     fn create_mismatch_error(&self, index: u64) -> io::Error {
-        report_foreign_item(&self.name, index)
+        create_foreign_item_error(&self.name, index)
     }
 
     /// Returns the root of the first `leaf_count` leaves, and a hash of the last records of `indexes`.
@@ -423,7 +423,7 @@ impl Files {
             [(&peer.holds, channel.holds), (&peer.outcomes, channel.outcomes)]
         });
         if self.blocks.tree.head() != blocks {
-            return Err(report_foreign_item("blocks", blocks.size));
+            return Err(create_foreign_item_error("blocks", blocks.size));
         }
         let mut pairs = streams.chain([(&self.checkpoints, checkpoints)]);
         let mismatch = pairs.find(|(file, head)| file.tree.head() != *head);
@@ -454,7 +454,7 @@ impl Files {
         for (peer, files) in (0..).map(RegionId).zip(&self.peers) {
             let Some(index) = files.resolutions.len().checked_sub(1) else { continue };
             let create_mismatch_error =
-                || report_foreign_item(&format!("resolutions-{}", peer.0), index);
+                || create_foreign_item_error(&format!("resolutions-{}", peer.0), index);
             let height = files.resolutions.read(index)?.1.position.height;
             let block = read_block(height)?.ok_or_else(create_mismatch_error)?;
             // A rebuild must not adopt a rewritten block, which its next reader reports.
@@ -483,7 +483,7 @@ impl Files {
     ) -> io::Result<()> {
         let file = &self.peers[peer.index()].resolutions;
         if index >= file.len() || file.read(index)? != expected {
-            return Err(report_foreign_item(&format!("resolutions-{}", peer.0), index));
+            return Err(create_foreign_item_error(&format!("resolutions-{}", peer.0), index));
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ pub(crate) struct HistoryReader<'a> {
     resolution_hints: [u64; MAX_REGION_COUNT],
     /// If present, the only large stored blocks that may be read as a whole.
     loaded_blocks: Option<&'a [LoadedBlock]>,
-    missing_position: Option<Position>,
+    create_missing_position_error: Option<Position>,
     needs_stored_block: bool,
     is_cancelled: fn() -> bool,
 }
@@ -106,7 +106,7 @@ impl<'a> HistoryReader<'a> {
             recent_excerpts: Vec::new(),
             resolution_hints: Default::default(),
             loaded_blocks: None,
-            missing_position: None,
+            create_missing_position_error: None,
             needs_stored_block: false,
             is_cancelled: || false,
         }
@@ -128,8 +128,8 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// The event at which a reader [`Self::without_loading`] failed.
-    pub fn missing_position(&self) -> Option<Position> {
-        self.missing_position
+    pub fn create_missing_position_error(&self) -> Option<Position> {
+        self.create_missing_position_error
     }
 
     /// Returns whether the reader has read, or could not wait for, a part of a stored block.
@@ -236,7 +236,7 @@ impl<'a> HistoryReader<'a> {
             Some(blocks) => {
                 let Some(block) = self.history.get_cached_block(height) else {
                     let loaded = blocks.iter().find_map(|block| block.get_verified_block(position));
-                    self.missing_position = loaded.is_none().then_some(position);
+                    self.create_missing_position_error = loaded.is_none().then_some(position);
                     return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.clone());
                 };
                 block

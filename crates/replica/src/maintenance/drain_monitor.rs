@@ -29,7 +29,7 @@ impl Default for DrainMonitor {
 impl DrainMonitor {
     /// Returns whether work that can wait yields.
     pub fn observe_view(&mut self, view: &RegionView, now_us: u64) -> bool {
-        let get_cursor = |peer: &PeerView| peer.get_replay_cursor(view.membership.region);
+        let get_cursor = |peer: &PeerView| peer.get_drain_cursor(view.membership.region);
         let backlog_progress = (view.list_large_backlog_peers())
             .filter(|peer| self.is_draining || peer.link.mode != LinkMode::Connected)
             .map(get_cursor)

@@ -93,7 +93,7 @@ impl Derivation {
     }
 
     /// Records that the [`Coverage`] no longer has any block that was added.
-    pub fn forget_keys(&mut self) {
+    pub fn discard_keys(&mut self) {
         self.keys.sum = 0;
     }
 

@@ -13,7 +13,7 @@ use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
 use super::{Coverage, Stage};
-use crate::hint_file::{load_hint, store_hint};
+use crate::checksummed_file::{load_checksummed_file, store_checksummed_file};
 use crate::history::SCRUB_POSITION_NAME;
 
 impl Format for Stage {
@@ -34,7 +34,7 @@ impl<S: Serialize> Format for PartialPosition<S> {
 
 /// Returns `None` unless an intact position in the history of `header_tree` is stored.
 pub(super) fn load_position(disk: &dyn Disk, header_tree: &TreeFile) -> Option<(Stage, Coverage)> {
-    let bytes = load_hint(disk, SCRUB_POSITION_NAME)?;
+    let bytes = load_checksummed_file(disk, SCRUB_POSITION_NAME)?;
     let PartialPosition(mut stage, coverage) = match ProtocolVersion::of_encoding(&bytes) {
         ProtocolVersion::V4 => PartialPosition::decode(&bytes).ok()?,
         _ => PartialPosition(Stage::decode(&bytes).ok()?, Coverage::default()),
@@ -60,7 +60,7 @@ pub(super) fn store_position(
         true => stage.encode(),
         false => PartialPosition(stage, coverage.clone()).encode(),
     };
-    store_hint(disk, SCRUB_POSITION_NAME, &bytes).map(drop)
+    store_checksummed_file(disk, SCRUB_POSITION_NAME, &bytes).map(drop)
 }
 
 pub(super) fn remove_position(disk: &dyn Disk) -> io::Result<()> {

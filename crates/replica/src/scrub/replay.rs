@@ -17,7 +17,7 @@ use crate::restore::may_follow_loss;
 /// One read of the log returns at most this many entries.
 const MAX_BATCH_ENTRIES: u64 = 32;
 
-pub(super) struct Replay {
+pub(super) struct LogReplay {
     expected: Sample,
     ledger: Ledger,
     outbox: OpenHolds,
@@ -25,7 +25,7 @@ pub(super) struct Replay {
     term: u64,
 }
 
-impl Replay {
+impl LogReplay {
     pub fn new(expected: Sample, context: &Context) -> Self {
         let ledger = Ledger::new(context.genesis.clone(), context.region());
         Self { expected, ledger, outbox: OpenHolds::default(), term: 0 }

@@ -234,7 +234,7 @@ fn try_work<T>(
     work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<ControlFlow<T, Position>> {
-    match (work(reader), reader.missing_position()) {
+    match (work(reader), reader.create_missing_position_error()) {
         (Err(_), Some(position)) => Ok(ControlFlow::Continue(position)),
         (result, _) => result.map(ControlFlow::Break),
     }

@@ -162,7 +162,7 @@ impl<P: Ports> Service<P> {
             let requests = requests.clone();
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, move |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
-                    .then(|| look_up(&requests, reader))
+                    .then(|| look_up_requests(&requests, reader))
                     .transpose()
             });
             let Some((known, mut submission)) = lookup.await? else {
@@ -311,7 +311,7 @@ fn create_mismatch_error() -> io::Error {
 }
 
 /// Returns the position of each request whose key is recorded, and a submission of the others.
-fn look_up(
+fn look_up_requests(
     requests: &[Request],
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<(Vec<Option<Position>>, Submission)> {

@@ -106,12 +106,12 @@ fn replica_that_is_still_executing_its_log_hands_over_after_every_election() {
         let action = AdminAction::TransferLeadership(Some(stalled as u8));
         region.submit(leader, build_command(id_byte, action)).unwrap();
         region.wait_until("it leads", |it| it.get_status(stalled).leader == Some(stalled as u8));
-        wait_for_handover(&mut region, stalled);
+        wait_for_leadership_transfer(&mut region, stalled);
     }
 }
 
 #[track_caller]
-fn wait_for_handover(region: &mut Region, leader: usize) -> usize {
+fn wait_for_leadership_transfer(region: &mut Region, leader: usize) -> usize {
     region.wait_until("another replica leads", |region| {
         region.get_status(leader).leader.is_some_and(|it| it != leader as u8)
     });
@@ -128,7 +128,7 @@ fn leader_whose_execution_stalls_hands_over_to_a_replica_that_executes() {
     for index in [leader, (leader + 1) % 5] {
         region.machines[index].is_executor_stalled = true;
     }
-    wait_for_handover(&mut region, leader);
+    wait_for_leadership_transfer(&mut region, leader);
     assert_eq!(region.get_status(leader).term, term + 1);
     region.send_transfers(8);
 }
@@ -143,7 +143,7 @@ fn leader_whose_background_reads_stall_hands_over_to_a_replica_that_reads() {
     }
     region.run_for(9000);
     assert_eq!(region.get_status(leader).term, term);
-    assert_ne!(wait_for_handover(&mut region, leader), (leader + 1) % 5);
+    assert_ne!(wait_for_leadership_transfer(&mut region, leader), (leader + 1) % 5);
     assert_eq!(region.get_status(leader).term, term + 1);
     region.send_transfers(8);
 }
@@ -157,7 +157,7 @@ fn stopping_leader_avoids_successors_that_are_still_executing() {
         region.machines[(leader + offset) % 3].is_executor_stalled = true;
         region.run_for(2000);
         region.get_service(leader).begin_shutdown();
-        wait_for_handover(&mut region, leader);
+        wait_for_leadership_transfer(&mut region, leader);
         assert_eq!(region.get_status(leader).term, term + 1);
         region.send_transfers(8);
     }
@@ -178,7 +178,7 @@ fn leader_hands_over_only_if_it_has_much_less_memory_than_a_follower() {
     set_memory(&region, 2, 4 << 30);
     let result = region.submit((leader + 2) % 3, vec![build_transfer(400, get_account(0, 2))]);
     assert!(matches!(result, Err(ServiceError::Limited(_))), "{result:?}");
-    assert_eq!(wait_for_handover(&mut region, leader), (leader + 2) % 3);
+    assert_eq!(wait_for_leadership_transfer(&mut region, leader), (leader + 2) % 3);
     region.send_transfers(8);
 }
 

@@ -111,7 +111,7 @@ fn permanently_unreadable_data_of_a_minority_is_replaced_also_after_a_power_cut(
 
 /// With a damaged slot, only the marker shows that the intact copy is the latest.
 #[test]
-fn repaired_log_that_covers_the_marker_leaves_the_only_voter_proven() {
+fn repaired_log_that_covers_the_watermark_leaves_the_only_voter_proven() {
     let mut region = Region::create(1, 100);
     region.kill(0);
     let disk = region.machines[0].disk.clone();

@@ -91,7 +91,7 @@ fn maintenance_never_waits_for_a_sync_in_the_key_directory() {
 /// Stalls the leader's log, commits a block without it, and starts the next while `stalled_count`
 /// of the six followers are stalled too. The others acknowledge it, and then stall if
 /// `is_stall_shared`. Returns whether the leader hands over within 4 s.
-fn detect_handover(stalled_count: usize, is_stall_shared: bool) -> bool {
+fn detect_leadership_transfer(stalled_count: usize, is_stall_shared: bool) -> bool {
     let mut region = Region::create(7, 4);
     region.run_for(3000);
     let leader = region.wait_for_leader();
@@ -126,13 +126,19 @@ fn detect_handover(stalled_count: usize, is_stall_shared: bool) -> bool {
 #[test]
 fn leader_stays_if_a_minority_acknowledges_a_block_just_before_every_disk_stalls() {
     for stalled_count in 3..=6 {
-        assert!(!detect_handover(stalled_count, true), "{stalled_count} stalled followers");
+        assert!(
+            !detect_leadership_transfer(stalled_count, true),
+            "{stalled_count} stalled followers"
+        );
     }
 }
 
 #[test]
 fn leader_with_a_stalled_disk_hands_over_while_a_quorum_commits_without_it() {
     for stalled_count in 0..=2 {
-        assert!(detect_handover(stalled_count, false), "{stalled_count} stalled followers");
+        assert!(
+            detect_leadership_transfer(stalled_count, false),
+            "{stalled_count} stalled followers"
+        );
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The model keeps the checkpoints that those blocks committed, so each must recur unchanged.
 
-use zledger_consensus::{Entry, Resumption, has_epoch_boundary};
+use zledger_consensus::{Entry, WriteFence, has_epoch_boundary};
 use zledger_merkle::Frontier;
 use zledger_replica::decode_block;
 use zledger_types::encoding::Format;
@@ -20,7 +20,7 @@ impl Checker {
         let (mut previous_term, mut has_payload) = (0, false);
         chain.entries.iter().any(|entry| {
             let may_follow_loss = has_epoch_boundary(previous_term, entry.term)
-                || (has_payload && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed));
+                || (has_payload && WriteFence::from_entry(entry) == Some(WriteFence::Start));
             previous_term = entry.term;
             has_payload |= !entry.payload.is_empty();
             may_follow_loss && entry.index > covered_height

@@ -45,7 +45,7 @@ impl Channel {
             _ => self.unsent.find_channel_batch(sequence)?,
         };
         let offset = u8::try_from(sequence - first_sequence).ok()?;
-        let payer = balances.find_holder(transfer)?;
+        let payer = balances.find_payer_with_hold(transfer)?;
         let tally = Tally { count: 1, amount: transfer.amount.into() };
         let is_allowed = sequence < self.view.sent_count
             && !self.unsent.needs_confirmation

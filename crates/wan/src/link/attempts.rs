@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::MemberStatus;
 use crate::PeerReplica;
-use crate::Standing;
 use crate::connections::{AttemptKind, Connections};
 use crate::endpoint::Peer;
 use crate::error::SessionError;
@@ -78,9 +78,9 @@ impl Attempts {
                 else => std::future::pending().await,
             };
             let error = match result {
-                Ok(Ok(candidate)) => match self.peer.find_standing(&candidate.identity) {
-                    Standing::Unlisted => SessionError::Unlisted(candidate.identity.replica),
-                    standing => return (candidate, standing == Standing::Retired),
+                Ok(Ok(candidate)) => match self.peer.find_member_status(&candidate.identity) {
+                    MemberStatus::Unlisted => SessionError::Unlisted(candidate.identity.replica),
+                    member_status => return (candidate, member_status == MemberStatus::Retired),
                 },
                 Ok(Err(error)) => error,
                 Err(error) => error.into(),

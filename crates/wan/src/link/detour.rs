@@ -15,7 +15,7 @@ use crate::handshake::{Candidate, Hello};
 use crate::listener::IncomingAttempt;
 use crate::session::{Inbox, PROBE_INTERVAL, Session, SessionHandle};
 use crate::tunnel::{ProbeReply, TunnelAddress, TunnelReceiver};
-use crate::{DetourPolicy, EventHandler, Standing, WanEvent};
+use crate::{DetourPolicy, EventHandler, MemberStatus, WanEvent};
 
 /// Attempts overlap, as on the direct link. There is only one replica to dial.
 const PROBES_PER_DIAL: u64 = 2;
@@ -68,9 +68,11 @@ impl Detour {
     }
 
     /// Returns whether the session's peer has been retired or is no longer listed.
-    pub fn has_lost_standing(&self) -> bool {
-        let get_standing = |session: &Session| self.peer.find_standing(&session.identity);
-        self.session.as_ref().is_some_and(|session| get_standing(session) != Standing::Current)
+    pub fn has_lost_member_status(&self) -> bool {
+        let get_member_status = |session: &Session| self.peer.find_member_status(&session.identity);
+        self.session
+            .as_ref()
+            .is_some_and(|session| get_member_status(session) != MemberStatus::Current)
     }
 
     /// Follows the policy until the session must change. The future is cancellation safe.

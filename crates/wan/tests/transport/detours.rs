@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use quinn::crypto::rustls::QuicClientConfig;
 use rustls::pki_types::CertificateDer;
-use zledger_wan::{Authenticate, DetourPolicy, Identify, Reachability, Standing};
+use zledger_wan::{Authenticate, DetourPolicy, Identify, MemberStatus, Reachability};
 
 use super::*;
 
@@ -206,8 +206,8 @@ impl Authenticate for ExpiringCertificate {
         Vec::new()
     }
 
-    fn check_proof(&self, _replica: (u8, u8), _certificate: &[u8], _proof: &[u8]) -> Standing {
-        Standing::Current
+    fn check_proof(&self, _replica: (u8, u8), _certificate: &[u8], _proof: &[u8]) -> MemberStatus {
+        MemberStatus::Current
     }
 
     fn get_remaining_validity(&self, certificate: &[u8]) -> Duration {

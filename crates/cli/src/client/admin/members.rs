@@ -288,7 +288,7 @@ impl<'a> Region<'a> {
             "replica {index} is the only voter of {}",
             self.name
         );
-        // The leader refuses it too, but only after the handover.
+        // The leader refuses it too, but only after the leadership transfer.
         ensure!(!is_voter || self.count_voters() != 3, MemberChangeError::TwoVoters);
         if self.get_leader().await? == Some(index) {
             self.transfer_leadership(None).await?;

@@ -19,9 +19,9 @@ use zledger_client::{
     },
 };
 
-use super::sender::PriorityClass;
+use super::sender::RowGroup;
 
-/// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
+/// With more payers in a row group, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
 const CONCURRENT_STATEMENT_COUNT: usize = 8;
 /// The first pages of statements are read concurrently, and together fit a slow link.
@@ -60,13 +60,13 @@ pub struct Debit {
 }
 
 /// Calls `find_match` with non-empty pages of debits, and returns one of its matches. Each of
-/// `lanes` has the last block height to search.
+/// `row_groups` has the last block height to search.
 pub async fn search_debits<T>(
-    lanes: impl Iterator<Item = (&PriorityClass, u64)>,
+    row_groups: impl Iterator<Item = (&RowGroup, u64)>,
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
-    find_match: impl AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>,
+    find_match: impl AsyncFn(&RowGroup, &[Debit]) -> Result<Option<T>>,
 ) -> Result<Option<T>> {
     let from = match arguments.search_days.map(i64::from) {
         Some(0) => return Ok(None),
@@ -75,9 +75,9 @@ pub async fn search_debits<T>(
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
-    let searches = lanes.map(async |(lane, max_height)| {
+    let searches = row_groups.map(async |(row_group, max_height)| {
         let search = PartitionSearch {
-            lane,
+            row_group,
             max_height,
             find_match: &find_match,
             progress: &progress,
@@ -85,7 +85,7 @@ pub async fn search_debits<T>(
             entry_count: Cell::new(0),
             link_lock: RwLock::new(()),
         };
-        let payers = lane.row_indexes.iter().map(|&index| &transfers[index].debit_account);
+        let payers = row_group.row_indexes.iter().map(|&index| &transfers[index].debit_account);
         let payers: BTreeSet<_> = payers.collect();
         // A feed cannot start at a time.
         if from.is_none() && (scope == SearchScope::Banks || payers.len() > MAX_STATEMENT_COUNT) {
@@ -99,7 +99,7 @@ pub async fn search_debits<T>(
 }
 
 struct PartitionSearch<'a, F> {
-    lane: &'a PriorityClass,
+    row_group: &'a RowGroup,
     max_height: u64,
     find_match: &'a F,
     progress: &'a ProgressBar,
@@ -109,11 +109,11 @@ struct PartitionSearch<'a, F> {
     link_lock: RwLock<()>,
 }
 
-impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_, F> {
+impl<T, F: AsyncFn(&RowGroup, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_, F> {
     async fn search_feed(&self) -> Result<Option<T>> {
         let mut query = FeedQuery { limit: Some(MAX_PAGE_ITEMS), ..FeedQuery::default() };
         loop {
-            let page = self.lane.client.get_events(&self.lane.region, &query).await?;
+            let page = self.row_group.client.get_events(&self.row_group.region, &query).await?;
             let entry_count = page.events.len();
             let is_last = page.events.last().is_some_and(|it| self.is_past_end(&it.position));
             let events = page.events.into_iter();
@@ -146,7 +146,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
         let (limit, direction) = (Some(FIRST_PAGE_ITEMS), Some(Direction::Debit));
         let mut query = StatementQuery { from, to: None, direction, limit, cursor: None };
         loop {
-            let read = self.lane.client.get_account_statement(payer, &query);
+            let read = self.row_group.client.get_account_statement(payer, &query);
             let result = if query.cursor.is_none() {
                 let _guard = self.link_lock.read().await;
                 read.await
@@ -183,7 +183,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
     }
 
     fn is_past_end(&self, position: &Position) -> bool {
-        *position.region == *self.lane.region && position.height > self.max_height
+        *position.region == *self.row_group.region && position.height > self.max_height
     }
 
     /// `entry_count` is the size of the page that has `debits`.
@@ -200,11 +200,11 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
              more than {} entries to search in {}.\n  \
              Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
              it repeats none; or pass a higher --max-search-entries.",
-            self.lane.bank,
+            self.row_group.bank,
             self.max_entry_count,
-            self.lane.region
+            self.row_group.region
         );
         let debits: Vec<_> = debits.filter(|it| it.height <= self.max_height).collect();
-        if debits.is_empty() { Ok(None) } else { (self.find_match)(self.lane, &debits).await }
+        if debits.is_empty() { Ok(None) } else { (self.find_match)(self.row_group, &debits).await }
     }
 }

@@ -30,7 +30,7 @@ use super::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
     },
-    sender::{PriorityClass, Sender, lookup_sent_transfers},
+    sender::{RowGroup, Sender, lookup_sent_transfers},
     transfers::Arguments,
 };
 
@@ -46,7 +46,7 @@ pub struct LabeledImport<'a> {
     sender: &'a Sender<'a, TransferRequest>,
     rows: &'a Rows<TransferRequest>,
     /// The file's banks in the regions where they have no row, unless those are skipped.
-    other_lanes: Vec<PriorityClass>,
+    other_row_groups: Vec<RowGroup>,
     /// Release 0.1.0 sent no marker. It cannot read a later trust root.
     may_have_unmarked_imports: bool,
     /// The two parts of the note of this file's markers.
@@ -67,7 +67,7 @@ struct Markers {
 /// The markers that must be recorded before the first row is sent.
 #[derive(Default)]
 pub struct NewMarkers<'a> {
-    markers: Vec<(&'a PriorityClass, TransferRequest)>,
+    markers: Vec<(&'a RowGroup, TransferRequest)>,
     /// Whether the rows may be sent only if no other file has the label.
     requires_new_label: bool,
 }
@@ -80,16 +80,17 @@ impl<'a> LabeledImport<'a> {
         sender: &'a Sender<'a, TransferRequest>,
         rows: &'a Rows<TransferRequest>,
     ) -> Self {
-        let lanes = sender.list_partitions();
-        let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
+        let row_groups = sender.list_partitions();
+        let mut visited: HashSet<_> = row_groups.iter().map(|it| (it.bank, &*it.region)).collect();
         let regions =
             genesis.regions().iter().filter(|it| !arguments.skip_region.contains(&it.name));
-        let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
-        let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
-        let other_lanes = pairs.map(|(lane, region)| PriorityClass {
-            client: lane.client.clone(),
+        let pairs = regions
+            .flat_map(|it| row_groups.iter().map(move |row_group| (row_group, it.name.as_str())));
+        let pairs = pairs.filter(|&(row_group, region)| visited.insert((row_group.bank, region)));
+        let other_row_groups = pairs.map(|(row_group, region)| RowGroup {
+            client: row_group.client.clone(),
             region: region.to_owned(),
-            bank: lane.bank,
+            bank: row_group.bank,
             row_indexes: Vec::new(),
         });
         Self {
@@ -97,7 +98,7 @@ impl<'a> LabeledImport<'a> {
             arguments,
             sender,
             rows,
-            other_lanes: other_lanes.collect(),
+            other_row_groups: other_row_groups.collect(),
             may_have_unmarked_imports: genesis.protocol_version() == ProtocolVersion::V1,
             file_note: format_file_note(rows.items.iter().map(|row| row.id)),
             spelling_digest: format_spelling_digest(label),
@@ -107,8 +108,10 @@ impl<'a> LabeledImport<'a> {
     /// Returns the positions of the rows that are recorded, by their indexes, and the markers that the
     /// others need. Fails if the label is bound to other rows, or if it cannot find out.
     pub async fn check_rows(&self) -> Result<(BTreeMap<usize, Position>, NewMarkers<'a>)> {
-        let lanes = self.sender.list_partitions();
-        let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
+        let row_groups = self.sender.list_partitions();
+        let reads = row_groups
+            .iter()
+            .map(|row_group| self.read_markers(&row_group.client, &row_group.region));
         let markers = try_join_all(reads).await?;
         let has_watermark = markers.iter().any(|it| it.count > 0);
         let recorded = match has_watermark || self.may_have_unmarked_imports {
@@ -140,15 +143,16 @@ impl<'a> LabeledImport<'a> {
         }
         let note = [&self.file_note, SPELLING_SEPARATOR, &self.spelling_digest].concat();
         let mut new_markers = Vec::new();
-        for (lane, old) in lanes.iter().zip(&markers) {
+        for (row_group, old) in row_groups.iter().zip(&markers) {
             let ids = [
                 old.lacks_folded_marker
                     .then(|| compute_marker_id(MARKER_DOMAIN, 0, &fold_label(self.label))),
                 (old.last_file_note.as_ref() != Some(&self.file_note))
                     .then(|| compute_label_marker_id(self.label, old.count)),
             ];
-            new_markers
-                .extend(ids.into_iter().flatten().map(|id| (lane, build_marker(lane, id, &note))));
+            new_markers.extend(
+                ids.into_iter().flatten().map(|id| (row_group, build_marker(row_group, id, &note))),
+            );
         }
         Ok((recorded, NewMarkers { markers: new_markers, requires_new_label }))
     }
@@ -156,9 +160,9 @@ impl<'a> LabeledImport<'a> {
     /// Sends the markers in one order, so that two imports with the same regions do not both fail.
     pub async fn record_markers(&self, new: NewMarkers<'_>) -> Result<()> {
         const CONFLICT: &str = "another file is being imported under the same --label";
-        for (lane, marker) in new.markers {
+        for (row_group, marker) in new.markers {
             ensure!(
-                record_marker(lane, &marker).await.context("cannot record the --label")?,
+                record_marker(row_group, &marker).await.context("cannot record the --label")?,
                 CONFLICT
             );
         }
@@ -223,9 +227,9 @@ impl<'a> LabeledImport<'a> {
     /// Finds an earlier file whose debit accounts were in another region. Fails if it finds none
     /// and a region does not answer.
     async fn has_marker_in_other_region(&self) -> Result<bool> {
-        let searches = self.other_lanes.iter().map(async |lane| {
-            let client = lane.client.with_timeout(lane.client.get_probe_timeout());
-            (&lane.region, self.read_markers(&client, &lane.region).await)
+        let searches = self.other_row_groups.iter().map(async |row_group| {
+            let client = row_group.client.with_timeout(row_group.client.get_probe_timeout());
+            (&row_group.region, self.read_markers(&client, &row_group.region).await)
         });
         let mut errors = BTreeMap::new();
         for (region, result) in join_all(searches).await {
@@ -258,12 +262,12 @@ impl<'a> LabeledImport<'a> {
         let file_credits: HashSet<_> =
             self.rows.items.iter().map(|row| (&row.credit_account, &row.amount)).collect();
         let spellings = LazyCell::new(|| list_likely_spellings(self.label));
-        let find_row = async |lane: &PriorityClass, debits: &[Debit]| {
+        let find_row = async |row_group: &RowGroup, debits: &[Debit]| {
             let ids = debits.iter().map(|debit| debit.id);
             let ids = ids
                 .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
             let ids: Vec<_> = ids.collect();
-            let found = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
+            let found = lookup_sent_transfers(&row_group.client, &row_group.region, &ids).await?;
             let mut tried_batches = HashSet::new();
             for transfer in found.into_iter().flatten().filter(|it| it.iso20022.is_none()) {
                 let (height, row) = (transfer.position.height, TransferRequest::from(transfer));
@@ -283,9 +287,11 @@ impl<'a> LabeledImport<'a> {
             }
             Ok(None)
         };
-        let lanes = self.sender.list_partitions().iter().chain(&self.other_lanes);
-        let (lanes, search) = (lanes.map(|lane| (lane, u64::MAX)), &self.arguments.search);
-        let found = search_debits(lanes, &self.rows.items, search, SearchScope::Banks, find_row);
+        let row_groups = self.sender.list_partitions().iter().chain(&self.other_row_groups);
+        let (row_groups, search) =
+            (row_groups.map(|row_group| (row_group, u64::MAX)), &self.arguments.search);
+        let found =
+            search_debits(row_groups, &self.rows.items, search, SearchScope::Banks, find_row);
         Ok(found.await?.is_some())
     }
 }
@@ -302,14 +308,16 @@ fn compute_label_marker_id(label: &str, number: u64) -> Uuid {
     compute_marker_id(MARKER_DOMAIN, number, &normalize_label(label))
 }
 
-/// Returns whether the last marker of `label` in any of `lanes` is that of the file with `rows`.
+/// Returns whether the last marker of `label` in any of `row_groups` is that of the file with `rows`.
 pub async fn is_label_bound_to(
     label: &str,
-    lanes: &[PriorityClass],
+    row_groups: &[RowGroup],
     rows: &[TransferRequest],
 ) -> Result<bool> {
     let file_note = Some(format_file_note(rows.iter().map(|row| row.id)));
-    let reads = lanes.iter().map(|lane| read_numbered_markers(label, &lane.client, &lane.region));
+    let reads = row_groups
+        .iter()
+        .map(|row_group| read_numbered_markers(label, &row_group.client, &row_group.region));
     Ok(try_join_all(reads).await?.iter().any(|it| it.last_file_note == file_note))
 }
 

@@ -11,7 +11,7 @@ use zledger_client::{
 };
 use zledger_types::IMPORT_MARKER_PREFIX;
 
-use super::sender::PriorityClass;
+use super::sender::RowGroup;
 
 /// The two highest account numbers. If they exist, the marker's deadline still rejects it.
 const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999];
@@ -35,9 +35,9 @@ pub fn compute_file_digest(ids: impl IntoIterator<Item = Uuid>) -> u128 {
     compute_digest(ids.as_flattened())
 }
 
-pub fn build_marker(lane: &PriorityClass, id: Uuid, note: &str) -> TransferRequest {
-    let [debit_account, credit_account] =
-        MARKER_ACCOUNT_NUMBERS.map(|number| AccountId::new(&lane.region, lane.bank, number));
+pub fn build_marker(row_group: &RowGroup, id: Uuid, note: &str) -> TransferRequest {
+    let [debit_account, credit_account] = MARKER_ACCOUNT_NUMBERS
+        .map(|number| AccountId::new(&row_group.region, row_group.bank, number));
     TransferRequest {
         id,
         debit_account,
@@ -56,8 +56,8 @@ pub fn get_note(marker: &Transfer) -> &str {
 }
 
 /// Returns false if another marker has the id.
-pub async fn record_marker(lane: &PriorityClass, marker: &TransferRequest) -> Result<bool, Error> {
-    match lane.client.send_transfer(marker).await {
+pub async fn record_marker(row_group: &RowGroup, marker: &TransferRequest) -> Result<bool, Error> {
+    match row_group.client.send_transfer(marker).await {
         Err(error) if error.has_code(ProblemCode::IdConflict) => Ok(false),
         result => result.map(|_| true),
     }

@@ -22,7 +22,7 @@ use super::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
     },
-    sender::{PriorityClass, Sender, lookup_sent_transfers},
+    sender::{RowGroup, Sender, lookup_sent_transfers},
     untrimmed::UnlabeledIds,
 };
 
@@ -41,7 +41,7 @@ pub struct RepetitionCheck<'a> {
     unlabeled_ids: &'a UnlabeledIds,
     /// The rows that are recorded under the label, by their indexes.
     recorded: BTreeMap<usize, Position>,
-    new_markers: Vec<(&'a PriorityClass, TransferRequest)>,
+    new_markers: Vec<(&'a RowGroup, TransferRequest)>,
 }
 
 /// The rows of a file of which some were paid without a label.
@@ -87,19 +87,20 @@ impl<'a> RepetitionCheck<'a> {
 
     /// Finds the markers that are missing. Unless `is_repeat`, fails if another label has the rows.
     pub async fn check_labels(&mut self, search: &SearchArguments, is_repeat: bool) -> Result<()> {
-        let lanes = self.sender.list_partitions().iter();
-        let lanes = lanes.filter(|lane| lane.row_indexes.iter().any(|&index| self.is_new(index)));
+        let row_groups = self.sender.list_partitions().iter();
+        let row_groups = row_groups
+            .filter(|row_group| row_group.row_indexes.iter().any(|&index| self.is_new(index)));
         let start_id = compute_marker_id(START_DOMAIN, 0, "");
-        let reads = lanes.map(async |lane| {
-            let ids = [self.compute_content_id(lane), start_id];
+        let reads = row_groups.map(async |row_group| {
+            let ids = [self.compute_content_id(row_group), start_id];
             anyhow::Ok((
-                lane,
+                row_group,
                 ids[0],
-                lookup_sent_transfers(&lane.client, &lane.region, &ids).await?,
+                lookup_sent_transfers(&row_group.client, &row_group.region, &ids).await?,
             ))
         });
-        let (note, mut searched_lanes) = (format_content_note(self.label), Vec::new());
-        for (lane, content_id, markers) in try_join_all(reads).await? {
+        let (note, mut searched_row_groups) = (format_content_note(self.label), Vec::new());
+        for (row_group, content_id, markers) in try_join_all(reads).await? {
             let (content, start) = (&markers[0], &markers[1]);
             match content.as_ref().map(get_note) {
                 Some(other_note) if other_note != note && !is_repeat => {
@@ -108,32 +109,36 @@ impl<'a> RepetitionCheck<'a> {
                         "the rows of bank {} in {} were imported before, under the label {other:?}.\n  \
                          If they are the same payments, pass that --label.\n  \
                          If they are further payments, or were all rejected, pass --repeat.",
-                        lane.bank,
-                        lane.region
+                        row_group.bank,
+                        row_group.region
                     );
                 }
                 Some(_) => {}
-                None => self.new_markers.push((lane, build_marker(lane, content_id, &note))),
+                None => {
+                    self.new_markers.push((row_group, build_marker(row_group, content_id, &note)))
+                }
             }
             if self.may_have_earlier_imports {
                 let start_height = start.as_ref().map(|marker| marker.position.height);
-                searched_lanes.push((lane, start_height.unwrap_or(u64::MAX)));
+                searched_row_groups.push((row_group, start_height.unwrap_or(u64::MAX)));
                 if start.is_none() {
-                    self.new_markers.push((lane, build_marker(lane, start_id, START_NOTE)));
+                    self.new_markers
+                        .push((row_group, build_marker(row_group, start_id, START_NOTE)));
                 }
             }
         }
-        if is_repeat || searched_lanes.is_empty() {
+        if is_repeat || searched_row_groups.is_empty() {
             return Ok(());
         }
-        self.check_earlier_debits(searched_lanes, search).await
+        self.check_earlier_debits(searched_row_groups, search).await
     }
 
     /// Unless `is_repeat`, only one of concurrent imports of the same rows succeeds.
     pub async fn record_markers(&self, is_repeat: bool) -> Result<()> {
-        for (lane, marker) in &self.new_markers {
+        for (row_group, marker) in &self.new_markers {
             ensure!(
-                record_marker(lane, marker).await.context("cannot record the rows")? || is_repeat,
+                record_marker(row_group, marker).await.context("cannot record the rows")?
+                    || is_repeat,
                 "the same rows are being imported under another --label"
             );
         }
@@ -144,16 +149,16 @@ impl<'a> RepetitionCheck<'a> {
         !self.recorded.contains_key(&row_index)
     }
 
-    fn compute_content_id(&self, lane: &PriorityClass) -> Uuid {
-        let ids = lane.row_indexes.iter().map(|&index| self.unlabeled_ids.trimmed[index]);
+    fn compute_content_id(&self, row_group: &RowGroup) -> Uuid {
+        let ids = row_group.row_indexes.iter().map(|&index| self.unlabeled_ids.trimmed[index]);
         compute_marker_id(CONTENT_DOMAIN, 0, &format!("{:032x}", compute_file_digest(ids)))
     }
 
     /// Fails if a debit with a derived id, which is not in this file, has the accounts, amount and
-    /// reference of a new row. Each of `lanes` has the last height to search.
+    /// reference of a new row. Each of `row_groups` has the last height to search.
     async fn check_earlier_debits(
         &self,
-        lanes: Vec<(&PriorityClass, u64)>,
+        row_groups: Vec<(&RowGroup, u64)>,
         search: &SearchArguments,
     ) -> Result<()> {
         let Rows { lines, items } = self.rows;
@@ -165,7 +170,7 @@ impl<'a> RepetitionCheck<'a> {
                 ((&it.debit_account, &it.credit_account, &it.amount, reference), index)
             })
             .collect();
-        let find_row = async |_: &PriorityClass, debits: &[Debit]| {
+        let find_row = async |_: &RowGroup, debits: &[Debit]| {
             let mut debits = debits.iter().filter(|it| {
                 it.id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(&it.id)
             });
@@ -174,7 +179,8 @@ impl<'a> RepetitionCheck<'a> {
                 Some((lines[*indexes.get(&key)?], it.id, it.time))
             }))
         };
-        let found = search_debits(lanes.into_iter(), items, search, SearchScope::Payers, find_row);
+        let found =
+            search_debits(row_groups.into_iter(), items, search, SearchScope::Payers, find_row);
         let Some((line, id, time)) = found.await? else { return Ok(()) };
         bail!(
             "line {line} has the accounts, amount and reference of transfer {id} of {time}, which \

@@ -46,7 +46,7 @@ pub enum RowResult {
 }
 
 /// The rows of one bank and region, which keep their order.
-pub struct PriorityClass {
+pub struct RowGroup {
     pub client: Client,
     pub region: String,
     pub bank: u16,
@@ -55,17 +55,17 @@ pub struct PriorityClass {
 
 pub struct Sender<'a, T> {
     items: &'a [T],
-    lanes: Vec<PriorityClass>,
+    row_groups: Vec<RowGroup>,
 }
 
 impl<'a, T: Item + Clone> Sender<'a, T> {
     /// Loads the credential of every bank that has a row.
     pub fn new(options: &Options, rows: &'a Rows<T>) -> Result<Self> {
-        let mut lanes = BTreeMap::new();
+        let mut row_groups = BTreeMap::new();
         for (index, item) in rows.items.iter().enumerate() {
             let account = item.get_account();
             let (prefix, _) = account.rsplit_once(':').expect("the account id was validated");
-            let lane = match lanes.entry(prefix) {
+            let row_group = match row_groups.entry(prefix) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let session = options.open_owner_session(account);
@@ -74,25 +74,29 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let client = client.with_timeout_restart(accept_rate_limit_wait);
                     let (region, bank) = prefix.split_once(':').expect("it was validated");
                     let (region, bank) = (region.to_owned(), bank.parse()?);
-                    entry.insert(PriorityClass { client, region, bank, row_indexes: Vec::new() })
+                    entry.insert(RowGroup { client, region, bank, row_indexes: Vec::new() })
                 }
             };
-            lane.row_indexes.push(index);
+            row_group.row_indexes.push(index);
         }
-        Ok(Self { items: &rows.items, lanes: lanes.into_values().collect() })
+        Ok(Self { items: &rows.items, row_groups: row_groups.into_values().collect() })
     }
 
-    pub fn list_partitions(&self) -> &[PriorityClass] {
-        &self.lanes
+    pub fn list_partitions(&self) -> &[RowGroup] {
+        &self.row_groups
     }
 
     /// Returns the results in the order of the rows.
     pub async fn send_rows(&self, receipts: Option<&ReceiptFile>) -> Result<Vec<RowResult>> {
         let mut results = vec![RowResult::Valid; self.items.len()];
         let progress = self.create_progress_bar("Sending");
-        let sends = self.lanes.iter().map(|lane| self.send_partition(lane, receipts, &progress));
-        for (lane, partition_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
-            for (&index, result) in lane.row_indexes.iter().zip(partition_results) {
+        let sends = self
+            .row_groups
+            .iter()
+            .map(|row_group| self.send_partition(row_group, receipts, &progress));
+        for (row_group, partition_results) in self.row_groups.iter().zip(try_join_all(sends).await?)
+        {
+            for (&index, result) in row_group.row_indexes.iter().zip(partition_results) {
                 results[index] = result;
             }
         }
@@ -102,15 +106,16 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     /// Stops at the first batch that fails, because later rows can depend on its money.
     async fn send_partition(
         &self,
-        lane: &PriorityClass,
+        row_group: &RowGroup,
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
-        let lane_items: Vec<_> = lane.row_indexes.iter().map(|&index| &self.items[index]).collect();
-        let mut results = Vec::with_capacity(lane_items.len());
-        for items in split_into_batches(lane, &lane_items).await {
+        let row_group_items: Vec<_> =
+            row_group.row_indexes.iter().map(|&index| &self.items[index]).collect();
+        let mut results = Vec::with_capacity(row_group_items.len());
+        for items in split_into_batches(row_group, &row_group_items).await {
             let items: Vec<_> = items.iter().copied().cloned().collect();
-            let reply = match T::send_batch(&lane.client, &items).await {
+            let reply = match T::send_batch(&row_group.client, &items).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -118,7 +123,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                         results
                             .resize(results.len() + items.len(), RowResult::Unknown(cause.clone()));
                     }
-                    results.resize(lane_items.len(), RowResult::NotSent(cause));
+                    results.resize(row_group_items.len(), RowResult::NotSent(cause));
                     break;
                 }
             };
@@ -151,14 +156,14 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
 impl Sender<'_, TransferRequest> {
     /// Fails if a payee's bank is not a member, which would fail the payer's whole batch.
     pub async fn check_payee_banks(&self, genesis: &Genesis, lines: &[u64]) -> Result<()> {
-        for lane in &self.lanes {
+        for row_group in &self.row_groups {
             let get_payee = |index: usize| &self.items[index].credit_account;
             let is_new = |&index: &usize| genesis.parse_account_id(get_payee(index)).is_err();
-            let mut indexes = lane.row_indexes.iter().copied().filter(is_new).peekable();
+            let mut indexes = row_group.row_indexes.iter().copied().filter(is_new).peekable();
             if indexes.peek().is_none() {
                 continue;
             }
-            let banks = lane.client.get_directory(&lane.region).await?.banks;
+            let banks = row_group.client.get_directory(&row_group.region).await?.banks;
             let is_member = |bank: BankId| banks.iter().any(|member| member.bank == bank.0);
             for (index, payee) in indexes.map(|index| (index, get_payee(index))) {
                 (genesis.parse_account_id_with(payee, is_member)).with_context(|| {
@@ -182,12 +187,13 @@ impl Sender<'_, TransferRequest> {
         is_match: impl Fn(usize, &Transfer) -> bool,
     ) -> Result<BTreeMap<usize, Position>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
-        let searches = self.lanes.iter().map(async |lane| {
+        let searches = self.row_groups.iter().map(async |row_group| {
             let mut positions = Vec::new();
-            for chunk in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
+            for chunk in row_group.row_indexes.chunks(MAX_BATCH_ITEMS) {
                 let (indexes, ids): (Vec<_>, Vec<_>) =
                     chunk.iter().filter_map(|&index| Some((index, get_id(index)?))).unzip();
-                let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
+                let transfers =
+                    lookup_sent_transfers(&row_group.client, &row_group.region, &ids).await?;
                 positions.extend(indexes.into_iter().zip(transfers).filter_map(
                     |(index, found)| {
                         Some((index, found.filter(|it| is_match(index, it))?.position))
@@ -204,13 +210,13 @@ impl Sender<'_, TransferRequest> {
 /// Keeps each batch within half of the bank's share of an empty outbox. The replica refuses a batch
 /// beyond that share however long its sender waits.
 async fn split_into_batches<'a, 'b, T: Item>(
-    lane: &PriorityClass,
+    row_group: &RowGroup,
     items: &'a [&'b T],
 ) -> Vec<&'a [&'b T]> {
     let mut max_hold_count = MAX_BATCH_ITEMS;
     // A region that does not answer also fails the first batch, which reports the cause.
     if items.iter().filter(|item| item.is_cross_region()).nth(1).is_some()
-        && let Ok(status) = lane.client.get_status(&lane.region).await
+        && let Ok(status) = row_group.client.get_status(&row_group.region).await
         && let Some(capacity) = status.links.values().map(|link| link.max_buffered_count).min()
     {
         max_hold_count = (capacity / 4).clamp(1, MAX_BATCH_ITEMS as u64) as usize;

@@ -33,7 +33,7 @@ async fn leader_hands_over_only_if_a_follower_completes_the_handshakes_that_it_c
     let (cluster, _shim_directory) = start_with_clock_shim(3).await;
     cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
     cluster.controller.cut(None, false).await.unwrap();
-    // Longer than a session's timeout and a handover's delay together.
+    // Longer than a session's timeout and a leadership transfer's delay together.
     tokio::time::sleep(Duration::from_secs(16)).await;
     assert!(!has_log_line(&cluster, ["handed over", "UnreachableRegion"]));
     step_clock(&cluster, &cluster.wait_for_leader("sg", None).await, -30 * 86_400);

@@ -239,7 +239,7 @@ impl Region {
                 output => outputs.push(output),
             }
         }
-        // The session of a removed replica has only the control lane.
+        // The session of a removed replica has only the control priority class.
         outputs.retain(|output| {
             !matches!(*output, GatewayOutput::Send(peer, priority_class, _)
                 if self.retired_peer == Some(peer) && priority_class != PriorityClass::Control)

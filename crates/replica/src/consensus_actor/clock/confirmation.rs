@@ -71,7 +71,7 @@ impl RegionClock {
         self.reference =
             confirmed.map(create_sample).or(self.reference).or(adopted.map(create_sample));
         self.record_correction(own, now);
-        self.is_witnessed = self.read_own_reference(now).is_some_and(|own| {
+        self.is_peer_confirmed = self.read_own_reference(now).is_some_and(|own| {
             self.has_witness(own, now) || self.read_regions(now).iter().any(|it| it.is_near(own))
         });
     }
@@ -203,12 +203,12 @@ impl RegionClock {
     /// Returns whether another region's `reading` is before a time that two regions have had, while
     /// nothing else contradicts this region's clocks.
     fn is_disproved(&self, reading: Reading, now: Now) -> bool {
-        let Some(witnessed) = self.witnessed_time else { return false };
-        let witnessed = witnessed.get_reading(now.monotonic_ms());
-        witnessed.is_ahead_of(reading)
+        let Some(peer_confirmed) = self.peer_confirmed_time else { return false };
+        let peer_confirmed = peer_confirmed.get_reading(now.monotonic_ms());
+        peer_confirmed.is_ahead_of(reading)
             && !self.is_contradicted(now)
             && !self.regions.contains_key(&RESTORED_SAMPLE_KEY)
-            && self.read_agreed_median(now).is_none_or(|it| !witnessed.is_ahead_of(it))
+            && self.read_agreed_median(now).is_none_or(|it| !peer_confirmed.is_ahead_of(it))
     }
 
     /// Returns whether a majority of this region and its peers has the time `agreed`, in samples
@@ -232,7 +232,7 @@ impl RegionClock {
 
     /// Returns whether the sampled regions contradict a `reference` that none of them has had.
     pub(super) fn is_refuted(&self, reference: Reading, now: Now) -> bool {
-        if self.is_witnessed || self.peer_count == 0 || self.has_witness(reference, now) {
+        if self.is_peer_confirmed || self.peer_count == 0 || self.has_witness(reference, now) {
             return false;
         }
         let regions: Vec<_> = (self.list_last_region_samples(now))

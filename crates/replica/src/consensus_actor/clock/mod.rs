@@ -83,9 +83,9 @@ pub struct RecordReply {
 pub struct ReferenceReply {
     reply: ClockReply,
     reference: Reading,
-    is_witnessed: bool,
+    is_peer_confirmed: bool,
     /// The sender's lower bound of the time, as in its record.
-    witnessed_ms: u64,
+    peer_confirmed_ms: u64,
 }
 
 /// See [`ClockMessage::Reply`].
@@ -109,19 +109,19 @@ pub(crate) struct RegionClock {
     rounds: Rounds,
     reference: Option<Sample>,
     /// Whether another region has had the time of the reference.
-    is_witnessed: bool,
+    is_peer_confirmed: bool,
     /// The previous process's record until it is used.
     loaded_record: Option<TimeRecord>,
     /// The newest of this replica's records and the relayed ones.
     newest_record: Option<TimeRecord>,
     has_compared_record: bool,
     /// A lower bound of the time, from the last reference that another region has had.
-    witnessed_time: Option<Sample>,
+    peer_confirmed_time: Option<Sample>,
     /// By replica, the time that its loaded record and its uptime predict.
     predictions: BTreeMap<u8, Sample>,
     voter_references: BTreeMap<u8, Sample>,
     /// The voters whose reference another region has had.
-    witnessed_voters: BTreeSet<u8>,
+    peer_confirmed_voters: BTreeSet<u8>,
     /// By voter, the monotonic time since which its reference has been behind by the same amount.
     behind_since_ms: BTreeMap<u8, u64>,
     /// The later reference that voters had when this replica last corrected its own.
@@ -144,14 +144,14 @@ impl RegionClock {
             peer_count: region_count - 1,
             rounds: Rounds::default(),
             reference: None,
-            is_witnessed: false,
+            is_peer_confirmed: false,
             loaded_record: None,
             newest_record: None,
             has_compared_record: false,
-            witnessed_time: None,
+            peer_confirmed_time: None,
             predictions: BTreeMap::new(),
             voter_references: BTreeMap::new(),
-            witnessed_voters: BTreeSet::new(),
+            peer_confirmed_voters: BTreeSet::new(),
             behind_since_ms: BTreeMap::new(),
             superseded_reference: None,
             step: None,
@@ -193,13 +193,14 @@ impl RegionClock {
 
     /// Adds this replica's reference to `reply`, or else its newest record.
     pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
-        let (is_witnessed, witnessed_ms) = (self.is_witnessed, self.read_witnessed_ms(now));
+        let (is_peer_confirmed, peer_confirmed_ms) =
+            (self.is_peer_confirmed, self.read_peer_confirmed_ms(now));
         match (self.read_own_reference(now), self.newest_record) {
             (Some(reference), _) => ClockMessage::ReferenceReply(ReferenceReply {
                 reply,
                 reference,
-                is_witnessed,
-                witnessed_ms,
+                is_peer_confirmed,
+                peer_confirmed_ms,
             }),
             (None, Some(record)) => {
                 let prediction = self.read_prediction(self.replica, now);
@@ -239,12 +240,16 @@ impl RegionClock {
             ClockMessage::TimeReply(reply) => return self.handle_time_reply(*reply, now),
             ClockMessage::Reply(reply) => (reply, None),
             ClockMessage::ReferenceReply(message) => {
-                let ReferenceReply { reply, reference, is_witnessed, witnessed_ms } = message;
+                let ReferenceReply { reply, reference, is_peer_confirmed, peer_confirmed_ms } =
+                    message;
                 // A later one is from before a correction that the sender has missed.
-                if !Reading::from_exact(witnessed_ms).is_ahead_of(reference) {
-                    self.set_witnessed_ms(witnessed_ms.max(self.read_witnessed_ms(now)), now);
+                if !Reading::from_exact(peer_confirmed_ms).is_ahead_of(reference) {
+                    self.set_peer_confirmed_ms(
+                        peer_confirmed_ms.max(self.read_peer_confirmed_ms(now)),
+                        now,
+                    );
                 }
-                (reply, Some((reference, is_witnessed)))
+                (reply, Some((reference, is_peer_confirmed)))
             }
             ClockMessage::RecordReply(message) => {
                 let RecordReply { reply, record, prediction } = *message;
@@ -387,10 +392,11 @@ impl RegionClock {
             .filter(move |(_, sample)| sample.get_age_ms(now.monotonic_ms()) <= MAX_REGION_AGE_MS)
     }
 
-    /// Returns the expired samples if there is neither a current one nor a witnessed reference. They
+    /// Returns the expired samples if there is neither a current one nor a peer-confirmed reference. They
     /// confirm no time, but still contradict one. The restored sample counts only as a last resort.
     fn list_last_region_samples(&self, now: Now) -> impl Iterator<Item = (&RegionId, &Sample)> {
-        let needs_expired = !self.is_witnessed && self.list_region_samples(now).next().is_none();
+        let needs_expired =
+            !self.is_peer_confirmed && self.list_region_samples(now).next().is_none();
         let needs_restored = !self.has_reference() && self.regions.len() == 1;
         let expired = (self.regions.iter()).filter(move |(region, _)| {
             needs_expired && (needs_restored || **region != RESTORED_SAMPLE_KEY)

@@ -16,8 +16,8 @@ use zledger_types::{Now, RegionId, TimeBounds};
 use super::sample::{Reading, Sample, find_median, has_agreement};
 use super::{EXPIRED_AGE_MS, RegionClock};
 use crate::Ports;
+use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
 use crate::context::Context;
-use crate::hint_file::{load_hint, replace_hint};
 
 const FILE_NAME: &str = "region-time";
 /// The key of the sample that a restart derives from the disk. No region has it.
@@ -30,7 +30,7 @@ const STORE_INTERVAL_MS: u64 = 1000;
 const MAX_DRIFT_MS: u64 = 250;
 /// A record of confirmed clocks is stored again at this interval while the height changes.
 const REFRESH_INTERVAL_MS: u64 = 10_000;
-const WITNESSED_FLAG: u64 = 1;
+const PEER_CONFIRMED_FLAG: u64 = 1;
 const REFERENCE_FLAG: u64 = 2;
 
 /// Three clocks at one instant.
@@ -42,9 +42,9 @@ pub(super) struct TimeRecord {
     median_ms: u64,
     uptime_ms: u64,
     /// Whether `time` is a reference that another region has had.
-    is_witnessed: bool,
+    is_peer_confirmed: bool,
     /// The Unix time of the last such reference, advanced by the time for which replicas have run.
-    witnessed_ms: u64,
+    peer_confirmed_ms: u64,
     /// The executed height, which orders the records of different replicas.
     height: u64,
     /// If `time` is a reference, the boot of the machine that `uptime_ms` counts from, or else 0.
@@ -71,19 +71,34 @@ impl TimeRecord {
 
     /// `boot_id` shares a field with two flags. Release 0.3 also stored it for other times than a reference.
     fn load(disk: &dyn Disk) -> Option<Self> {
-        let bytes = load_hint(disk, FILE_NAME)?;
+        let bytes = load_checksummed_file(disk, FILE_NAME)?;
         let fields: [[u8; 8]; 7] = bytes.as_chunks().0.try_into().ok()?;
-        let [earliest_ms, latest_ms, median_ms, uptime_ms, flag, witnessed_ms, height] =
+        let [earliest_ms, latest_ms, median_ms, uptime_ms, flag, peer_confirmed_ms, height] =
             fields.map(u64::from_le_bytes);
         let time = Reading { earliest_ms, latest_ms };
-        let is_witnessed = flag & WITNESSED_FLAG != 0;
+        let is_peer_confirmed = flag & PEER_CONFIRMED_FLAG != 0;
         let boot_id = if flag & REFERENCE_FLAG != 0 { (flag >> 32) as u32 } else { 0 };
-        Some(Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id })
+        Some(Self {
+            time,
+            median_ms,
+            uptime_ms,
+            is_peer_confirmed,
+            peer_confirmed_ms,
+            height,
+            boot_id,
+        })
     }
 
     fn store(&self, disk: &dyn Disk) -> io::Result<()> {
-        let Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id } =
-            *self;
+        let Self {
+            time,
+            median_ms,
+            uptime_ms,
+            is_peer_confirmed,
+            peer_confirmed_ms,
+            height,
+            boot_id,
+        } = *self;
         let Reading { earliest_ms, latest_ms } = time;
         let fields = [
             earliest_ms,
@@ -92,11 +107,11 @@ impl TimeRecord {
             uptime_ms,
             u64::from(boot_id) << 32
                 | if boot_id != 0 { REFERENCE_FLAG } else { 0 }
-                | if is_witnessed { WITNESSED_FLAG } else { 0 },
-            witnessed_ms,
+                | if is_peer_confirmed { PEER_CONFIRMED_FLAG } else { 0 },
+            peer_confirmed_ms,
             height,
         ];
-        replace_hint(disk, FILE_NAME, fields.map(u64::to_le_bytes).as_flattened())
+        replace_checksummed_file(disk, FILE_NAME, fields.map(u64::to_le_bytes).as_flattened())
     }
 }
 
@@ -114,7 +129,7 @@ impl RegionClock {
             && let Some(downtime_ms) = uptime_ms.checked_sub(record.uptime_ms)
         {
             let reference = Sample::new(record.time.advance(downtime_ms), 0, 0, now.monotonic_ms());
-            (self.reference, self.is_witnessed) = (Some(reference), record.is_witnessed);
+            (self.reference, self.is_peer_confirmed) = (Some(reference), record.is_peer_confirmed);
             self.loaded_record = None;
         }
     }
@@ -138,18 +153,18 @@ impl RegionClock {
 
     fn set_newest_record(&mut self, record: TimeRecord, now: Now) {
         // Only a time that another region has had corrects an earlier one of that kind.
-        let known_ms = if record.is_witnessed { 0 } else { self.read_witnessed_ms(now) };
-        self.set_witnessed_ms(record.witnessed_ms.max(known_ms), now);
+        let known_ms = if record.is_peer_confirmed { 0 } else { self.read_peer_confirmed_ms(now) };
+        self.set_peer_confirmed_ms(record.peer_confirmed_ms.max(known_ms), now);
         self.newest_record = Some(record);
     }
 
-    /// Returns the Unix time of `witnessed_time`, or 0.
-    pub(super) fn read_witnessed_ms(&self, now: Now) -> u64 {
-        self.witnessed_time.map_or(0, |it| it.get_reading(now.monotonic_ms()).earliest_ms)
+    /// Returns the Unix time of `peer_confirmed_time`, or 0.
+    pub(super) fn read_peer_confirmed_ms(&self, now: Now) -> u64 {
+        self.peer_confirmed_time.map_or(0, |it| it.get_reading(now.monotonic_ms()).earliest_ms)
     }
 
-    pub(super) fn set_witnessed_ms(&mut self, unix_ms: u64, now: Now) {
-        self.witnessed_time =
+    pub(super) fn set_peer_confirmed_ms(&mut self, unix_ms: u64, now: Now) {
+        self.peer_confirmed_time =
             Some(Sample::new(Reading::from_exact(unix_ms), 0, 0, now.monotonic_ms()));
     }
 
@@ -159,10 +174,10 @@ impl RegionClock {
         let Some(median) = self.read_agreed_median(now) else { return };
         if let Some(record) = self.loaded_record.take()
             && self.read_prediction(self.replica, now).is_some_and(|it| median.is_near(it))
-            && (record.is_witnessed || !self.is_contradicted(now))
+            && (record.is_peer_confirmed || !self.is_contradicted(now))
         {
             self.reference = Some(Sample::new(median, 0, 0, now.monotonic_ms()));
-            self.is_witnessed = record.is_witnessed;
+            self.is_peer_confirmed = record.is_peer_confirmed;
             return self.update_reference(now);
         }
         // Clocks that were set back pass the record's `median_ms` again, so it is compared only once.
@@ -218,12 +233,20 @@ impl RegionClock {
         })?;
         // The delay of a slow sample must not be stored as a contradiction.
         let median_ms = time.clamp_to(median).earliest_ms;
-        let is_witnessed = self.is_witnessed;
-        let witnessed_ms =
-            if is_witnessed { time.earliest_ms } else { self.read_witnessed_ms(now) };
+        let is_peer_confirmed = self.is_peer_confirmed;
+        let peer_confirmed_ms =
+            if is_peer_confirmed { time.earliest_ms } else { self.read_peer_confirmed_ms(now) };
         // A replica that is replaying its log has not reached the height of its last record yet.
         let height = height.max(self.newest_record.map_or(0, |it| it.height));
-        Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id })
+        Some(TimeRecord {
+            time,
+            median_ms,
+            uptime_ms,
+            is_peer_confirmed,
+            peer_confirmed_ms,
+            height,
+            boot_id,
+        })
     }
 }
 
@@ -251,7 +274,7 @@ impl TimeRecordWriter {
         clock.set_newest_record(record, now);
         drop(clock);
         let predicted_ms = (self.stored)
-            .filter(|it| !it.is_contradiction() && it.is_witnessed == record.is_witnessed)
+            .filter(|it| !it.is_contradiction() && it.is_peer_confirmed == record.is_peer_confirmed)
             .filter(|it| {
                 it.height == record.height || uptime_ms < it.uptime_ms + REFRESH_INTERVAL_MS
             })

@@ -25,12 +25,12 @@ impl RegionClock {
     ) -> Option<u64> {
         let known_ms = self.behind_since_ms.remove(&voter);
         let previous = self.voter_references.get(&voter).copied();
-        self.witnessed_voters.remove(&voter);
-        let Some((reference, is_witnessed)) = reference else {
+        self.peer_confirmed_voters.remove(&voter);
+        let Some((reference, is_peer_confirmed)) = reference else {
             self.voter_references.remove(&voter);
             return None;
         };
-        self.witnessed_voters.extend(is_witnessed.then_some(voter));
+        self.peer_confirmed_voters.extend(is_peer_confirmed.then_some(voter));
         record_sample(&mut self.voter_references, voter, (reference, 0), requested_at_ms, now);
         if !self.has_missed_time(reference, now) {
             return None;
@@ -60,9 +60,9 @@ impl RegionClock {
     /// Returns this replica's reference and the other voters' current ones.
     pub(super) fn list_references(&self, now: Now) -> impl Iterator<Item = Reference> {
         let others = self.voters.iter().filter(|&&it| it != self.replica).filter_map(move |it| {
-            Some((self.read_replica_reference(*it, now)?, self.witnessed_voters.contains(it)))
+            Some((self.read_replica_reference(*it, now)?, self.peer_confirmed_voters.contains(it)))
         });
-        others.chain(self.read_own_reference(now).map(|it| (it, self.is_witnessed)))
+        others.chain(self.read_own_reference(now).map(|it| (it, self.is_peer_confirmed)))
     }
 
     /// Returns a later reference that the clocks continue, or else the median of the references.
@@ -76,12 +76,14 @@ impl RegionClock {
         Some(own.unwrap_or(selected)).filter(|it| !self.is_refuted(*it, now))
     }
 
-    /// A reference that other regions have corrected is witnessed, so that an unwitnessed one beside
+    /// A reference that other regions have corrected is peer-confirmed, so that an unconfirmed one beside
     /// it may be from before the correction.
     fn find_later_reference(&self, median: Reading, now: Now) -> Option<Reading> {
         let needs_witness = self.list_references(now).any(|it| it.1);
         self.list_references(now)
-            .filter(|&(it, is_witnessed)| it.is_ahead_of(median) && is_witnessed == needs_witness)
+            .filter(|&(it, is_peer_confirmed)| {
+                it.is_ahead_of(median) && is_peer_confirmed == needs_witness
+            })
             .map(|it| it.0)
             .filter(|it| !self.is_superseded(*it, now))
             .find(|it| self.read_clocks(now).1.is_some_and(|agreed| agreed.is_near(*it)))
@@ -89,7 +91,8 @@ impl RegionClock {
 
     /// Returns whether a replica whose reference is near `reading` knows that another region had it.
     pub(super) fn has_witness(&self, reading: Reading, now: Now) -> bool {
-        self.list_references(now).any(|(it, is_witnessed)| is_witnessed && it.is_near(reading))
+        self.list_references(now)
+            .any(|(it, is_peer_confirmed)| is_peer_confirmed && it.is_near(reading))
     }
 
     /// Returns whether this replica has recently corrected its reference back from `reading`.

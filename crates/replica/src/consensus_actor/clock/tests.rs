@@ -352,7 +352,7 @@ fn one_region_contradicts_clocks_that_were_accepted_without_a_witness() {
 }
 
 #[test]
-fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_relayed() {
+fn one_wrong_region_does_not_end_a_peer_confirmed_reference_that_was_relayed() {
     let (other, mut restarted) = (create_confirmed_clock(3), create_clock(3));
     let now = create_now(120_000, 0);
     sample_voters(&mut restarted, 120_000, &[0; 3]);
@@ -363,7 +363,7 @@ fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_relayed() {
 }
 
 #[test]
-fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_recorded() {
+fn one_wrong_region_does_not_end_a_peer_confirmed_reference_that_was_recorded() {
     let record = create_confirmed_clock(3).create_record((0, 200), 1, create_now(200, 0)).unwrap();
     let mut restarted = create_clock(3);
     restarted.restore_record(record, 200, create_now(200, 0));
@@ -396,7 +396,7 @@ fn measure_bounds_beside_wrong_region(offset_ms: i64) -> Option<[i64; 2]> {
 }
 
 #[test]
-fn region_behind_a_witnessed_time_contradicts_no_clocks_after_a_reboot() {
+fn region_behind_a_peer_confirmed_time_contradicts_no_clocks_after_a_reboot() {
     assert_eq!(measure_bounds_beside_wrong_region(-HOUR_MS), None);
     assert_eq!(measure_bounds_beside_wrong_region(HOUR_MS), Some([0, HOUR_MS + 100]));
 }
@@ -510,7 +510,7 @@ fn successive_wrong_regions_are_no_majority() {
     assert_eq!(measure_error(&clock, 10_700, HOUR_MS).1, 0);
 }
 
-/// Returns a clock that has rebooted 60 s after a witnessed time, and ignores a region that is behind.
+/// Returns a clock that has rebooted 60 s after a peer-confirmed time, and ignores a region that is behind.
 fn create_clock_beside_refuted_region() -> RegionClock {
     let record = create_confirmed_clock(3).create_record((0, 200), 1, create_now(200, 0)).unwrap();
     let mut clock = create_clock(3);
@@ -523,7 +523,7 @@ fn create_clock_beside_refuted_region() -> RegionClock {
 }
 
 #[test]
-fn voter_without_a_record_learns_the_witnessed_time() {
+fn voter_without_a_record_learns_the_peer_confirmed_time() {
     let (other, mut wiped) = (create_clock_beside_refuted_region(), create_clock(3));
     sample_voters(&mut wiped, 61_000, &[0]);
     relay_reference(&mut wiped, 1, &other, create_now(61_000, 0));
@@ -531,7 +531,7 @@ fn voter_without_a_record_learns_the_witnessed_time() {
 }
 
 #[test]
-fn newer_record_without_a_witness_keeps_the_witnessed_time() {
+fn newer_record_without_a_witness_keeps_the_peer_confirmed_time() {
     let (mut clock, mut other) = (create_clock_beside_refuted_region(), create_clock(3));
     let now = create_now(61_000, 0);
     sample_voters(&mut other, 61_000, &[0; 3]);
@@ -618,7 +618,7 @@ fn exchange_samples(clocks: &mut [RegionClock], elapsed_ms: u64, offsets_ms: &[i
 #[test]
 fn connected_region_does_not_return_to_accepted_clocks_that_are_ahead() {
     const LEAD_MS: i64 = 10_000;
-    for (voter_count, running_count, leader_offset_ms, is_witnessed) in [
+    for (voter_count, running_count, leader_offset_ms, is_peer_confirmed) in [
         (3, 3, LEAD_MS, false),
         (3, 3, 0, false),
         (3, 2, LEAD_MS, false),
@@ -635,7 +635,7 @@ fn connected_region_does_not_return_to_accepted_clocks_that_are_ahead() {
         let mut clocks: Vec<_> = (0..running_count).map(create_voter).collect();
         exchange_samples(&mut clocks, 0, &offsets_ms);
         clocks[0].accept_clocks(create_now(0, leader_offset_ms));
-        clocks[0].is_witnessed = is_witnessed;
+        clocks[0].is_peer_confirmed = is_peer_confirmed;
         exchange_samples(&mut clocks, 1000, &offsets_ms);
         for second in 2..80 {
             sample_regions(&mut clocks[0], 1000 * second - 500, &[0, 0]);

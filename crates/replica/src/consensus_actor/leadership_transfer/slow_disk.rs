@@ -12,7 +12,7 @@ use zledger_consensus::Status;
 /// A write is slow if it takes this many times as long as its commit, plus `MIN_EXCESS_US`.
 const LATENCY_FACTOR: u64 = 4;
 const MIN_EXCESS_US: u64 = 50_000;
-/// A handover follows a series of slow writes of this length, whether that is many writes or a stalled
+/// A leadership transfer follows a series of slow writes of this length, whether that is many writes or a stalled
 /// one. A leadership therefore lasts at least this long.
 const SLOW_PERIOD_US: u64 = 2_000_000;
 /// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
@@ -87,7 +87,7 @@ impl SlowDiskDetector {
 mod tests {
     use super::*;
 
-    /// Appends an entry every 10 ms for a minute, and returns the time of the first handover. The
+    /// Appends an entry every 10 ms for a minute, and returns the time of the first leadership transfer. The
     /// functions map the time of an append to the time at which it is durable and committed.
     fn find_transfer_ms(
         durable_at: impl Fn(u64) -> u64,

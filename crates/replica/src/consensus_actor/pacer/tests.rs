@@ -148,12 +148,12 @@ fn floor_is_twice_the_arrival_rate_even_with_rare_rounds() {
 }
 
 #[test]
-fn leader_elected_during_a_replay_stays_at_the_floor() {
+fn leader_elected_during_a_drain_stays_at_the_floor() {
     assert_near(Leader::new().measure_drain(|_, _| 0), 50_000);
 }
 
 #[test]
-fn rate_does_not_grow_while_something_else_limits_the_replay() {
+fn rate_does_not_grow_while_something_else_limits_the_drain() {
     // Without a normal latency, the rate would stay at the floor in any case.
     let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
     leader.measure_drain(|_, _| 0);
@@ -161,7 +161,7 @@ fn rate_does_not_grow_while_something_else_limits_the_replay() {
 }
 
 #[test]
-fn rate_returns_to_its_initial_value_after_a_replay() {
+fn rate_returns_to_its_initial_value_after_a_drain() {
     let mut leader = Leader::create_with_normal_latency();
     assert!(leader.measure_drain(|_, _| 0) > 4_000_000);
     leader.run_for(70, false, |_, _| 0);
@@ -184,7 +184,7 @@ fn region_without_requests_is_not_kept_at_the_floor() {
 
 /// Above a rate, one request in `interval` takes over three times the normal p99.
 #[test]
-fn replay_keeps_the_p99_below_twice_normal() {
+fn drain_keeps_the_p99_below_twice_normal() {
     for (max_harmless_rate, interval) in [(100_000, 50), (60_000, 1), (100_000, 5), (400_000, 1)] {
         let get_delay_us = |rate, now_us: u64| {
             let is_affected = now_us.is_multiple_of(interval * REQUEST_INTERVAL_US);
@@ -197,7 +197,7 @@ fn replay_keeps_the_p99_below_twice_normal() {
 }
 
 #[test]
-fn latencies_of_a_long_replay_are_not_learned_as_normal() {
+fn latencies_of_a_long_drain_are_not_learned_as_normal() {
     // Even the floor makes some requests slow, and each further increase adds to that.
     for mut leader in [Leader::create_with_normal_latency(), Leader::new()] {
         leader.assert_p99_below_twice_normal(300, |rate, _| rate / 40);

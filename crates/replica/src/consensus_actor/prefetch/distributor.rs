@@ -31,7 +31,7 @@ struct Batch {
     sent_at_us: u64,
     /// The recipients that have not acknowledged it.
     pending: MemberMask,
-    holders: MemberMask,
+    acknowledged_followers: MemberMask,
 }
 
 /// A proposed entry without its prefetched channel batches.
@@ -114,8 +114,9 @@ impl Distributor {
             }
             self.sent.push_back(delivery);
         }
-        let (pending, holders) = (current.iter().copied().collect(), MemberMask::default());
-        self.batches.insert(number, Batch { sent_at_us: now_us, pending, holders });
+        let (pending, acknowledged_followers) =
+            (current.iter().copied().collect(), MemberMask::default());
+        self.batches.insert(number, Batch { sent_at_us: now_us, pending, acknowledged_followers });
         (self.next_batch_number, self.last_batch_us) = (number + 1, Some(now_us));
 
         let non_quorum: Vec<u8> =
@@ -135,16 +136,17 @@ impl Distributor {
         for number in numbers {
             if let Some(batch) = self.batches.get_mut(number) {
                 batch.pending = batch.pending.without(follower);
-                batch.holders = batch.holders | MemberMask::from_iter([follower]);
+                batch.acknowledged_followers =
+                    batch.acknowledged_followers | MemberMask::from_iter([follower]);
             }
         }
     }
 
     /// The follower may have restarted, without its cache.
-    pub fn forget_follower(&mut self, follower: u8) {
+    pub fn remove_follower(&mut self, follower: u8) {
         for batch in self.batches.values_mut() {
             batch.pending = batch.pending.without(follower);
-            batch.holders = batch.holders.without(follower);
+            batch.acknowledged_followers = batch.acknowledged_followers.without(follower);
         }
     }
 
@@ -199,7 +201,9 @@ impl Distributor {
         for entry in message.get_entries_mut().iter_mut().filter(|entry| entry.term == self.term) {
             let Some(compact) = self.entries.get(&entry.index) else { continue };
             let is_cached = |number| {
-                self.batches.get(number).is_some_and(|batch| batch.holders.contains(follower))
+                self.batches
+                    .get(number)
+                    .is_some_and(|batch| batch.acknowledged_followers.contains(follower))
             };
             let sent_index = self.sent_indexes.entry(follower).or_default();
             if *sent_index < entry.index && compact.batch_numbers.iter().all(is_cached) {

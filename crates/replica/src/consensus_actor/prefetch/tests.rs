@@ -56,8 +56,8 @@ struct Region {
 }
 
 impl Region {
-    /// The batch with the channel batches of [`create_commands`] has reached only `holders`.
-    fn new(holders: &[u8]) -> Self {
+    /// The batch with the channel batches of [`create_commands`] has reached only `acknowledged_followers`.
+    fn new(acknowledged_followers: &[u8]) -> Self {
         let mut distributor = Distributor::new(TERM);
         for command in create_commands() {
             distributor.push_delivery(Delivery::new(&command, MIN_PREFETCH_COUNT));
@@ -70,7 +70,7 @@ impl Region {
         };
         assert_eq!((batch.channel_batches.len(), recipients), (2, followers.current));
         let mut caches: [PrefetchCache; 4] = Default::default();
-        for &follower in holders {
+        for &follower in acknowledged_followers {
             let cache = &mut caches[usize::from(follower)];
             cache.insert_batch(batch.clone(), 0);
             let numbers = cache.poll_acknowledgement(true, 0).unwrap();
@@ -138,7 +138,7 @@ fn deliveries_wait_in_order_for_every_acknowledgement_or_the_timeout() {
 fn bytes_are_sent_without_an_acknowledgement_after_a_disconnection_and_in_a_retransmission() {
     let mut region = Region::new(&[1, 3]);
     let append = region.propose_block();
-    region.distributor.forget_follower(3);
+    region.distributor.remove_follower(3);
     assert_eq!(region.compact_message(1, &append).1.len(), 2);
     for follower in 1..=3 {
         assert_eq!(region.compact_message(follower, &append), (append.clone(), Vec::new()));

@@ -213,7 +213,7 @@ fn reader_without_loading_reads_a_small_block_only_on_a_thread_that_may_wait() {
         assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
         assert_eq!(reader.needs_stored_block(), is_small);
         assert_eq!(reader.read_event(position).is_ok(), is_small);
-        assert_eq!(reader.missing_position(), (!is_small).then_some(position));
+        assert_eq!(reader.create_missing_position_error(), (!is_small).then_some(position));
     }
 }
 

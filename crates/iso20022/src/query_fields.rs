@@ -33,7 +33,7 @@ pub(crate) enum QueryType {
 
 /// The elements of a `TxInf` that a record can contradict.
 #[derive(Debug, Default)]
-pub(crate) struct Quotation {
+pub(crate) struct QueryFields {
     pub ids: PaymentIds,
     /// From `OrgnlMsgNmId`.
     pub payment_type: Option<PaymentType>,
@@ -42,32 +42,34 @@ pub(crate) struct Quotation {
     /// An item is `None` for an amount that no record can have.
     amounts: Vec<Option<(Amount, Currency)>>,
     settlement_day: Option<u32>,
-    debtor: QuotedSide,
-    creditor: QuotedSide,
+    debtor: PartyFields,
+    creditor: PartyFields,
 }
 
 #[derive(Debug, Default)]
-struct QuotedSide {
+struct PartyFields {
     accounts: Vec<NamedAccount>,
     agents: Party,
 }
 
-impl Quotation {
+impl QueryFields {
     /// Reads the `TxInf` `transaction`.
     pub fn read(transaction: &Element, query_type: QueryType) -> Result<Self, StatusReason> {
         let id_name = if query_type == QueryType::Status { "ClrSysRef" } else { "OrgnlClrSysRef" };
         let id = transaction.find_text(id_name)?.and_then(|id| id.parse::<uuid::Uuid>().ok());
         let (ids, transfer_id) = (PaymentIds::read(transaction, "Orgnl")?, id.map(Into::into));
-        let mut quotation = Self { ids, transfer_id, ..Self::default() };
+        let mut query_fields = Self { ids, transfer_id, ..Self::default() };
         for path in ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"] {
             let amount = transaction.find_element(path)?.map(|element| read_amount(element).ok());
-            quotation.amounts.extend(amount);
+            query_fields.amounts.extend(amount);
         }
         for path in ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"] {
             let day = transaction.find_text(path)?.and_then(parse_day);
-            quotation.settlement_day = quotation.settlement_day.or(day);
+            query_fields.settlement_day = query_fields.settlement_day.or(day);
         }
-        let Some(reference) = transaction.find_element("OrgnlTxRef")? else { return Ok(quotation) };
+        let Some(reference) = transaction.find_element("OrgnlTxRef")? else {
+            return Ok(query_fields);
+        };
         let read_side = |account_name, agent_names: [&str; 2], nearest_agent_name| {
             let mut agents = Party::default();
             for name in agent_names {
@@ -77,7 +79,7 @@ impl Quotation {
                 agents.add_agent(transaction.find_element(nearest_agent_name)?)?;
             }
             NamedAccount::read(reference, account_name)
-                .map(|it| QuotedSide { accounts: it, agents })
+                .map(|it| PartyFields { accounts: it, agents })
         };
         let [debtor_agent_name, creditor_agent_name] = match query_type {
             QueryType::Return => ["InstdAgt", "InstgAgt"],
@@ -86,7 +88,7 @@ impl Quotation {
         Ok(Self {
             debtor: read_side("DbtrAcct", ["DbtrAgt", "Dbtr/Agt"], debtor_agent_name)?,
             creditor: read_side("CdtrAcct", ["CdtrAgt", "Cdtr/Agt"], creditor_agent_name)?,
-            ..quotation
+            ..query_fields
         })
     }
 
@@ -136,7 +138,7 @@ impl Quotation {
 
     /// Returns whether the query quotes a bank or an account that `transfer` does not have.
     pub fn has_unverified_party(&self, transfer: &Transfer) -> bool {
-        let is_quoted = |side: &QuotedSide| {
+        let is_quoted = |side: &PartyFields| {
             !side.accounts.is_empty() || side.agents.list_identifiers().next().is_some()
         };
         (is_quoted(&self.debtor) || is_quoted(&self.creditor))
@@ -210,7 +212,7 @@ impl Quotation {
     }
 }
 
-impl QuotedSide {
+impl PartyFields {
     fn has_other_account(&self, account: AccountId, context: QueryContext<'_>) -> bool {
         let mut names = self.accounts.iter().filter(|it| it.has_ledger_notation(context.genesis));
         names.any(|name| name.id != context.genesis.format_account_id(account))

@@ -38,7 +38,7 @@ impl Resource {
 
 /// Ordered from the most severe. Local settlement outranks the links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Impairment {
+pub(super) enum Degradation {
     Stalled,
     SlowDisk,
     DiskSpace,
@@ -50,7 +50,7 @@ pub(super) enum Impairment {
 
 /// The default is a healthy replica whose links are unknown.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fitness {
+pub struct ReplicaHealth {
     /// Whether the log, the executor or the gateway does not keep up.
     pub(super) is_stalled: bool,
     /// Only a leader can measure it.
@@ -66,19 +66,19 @@ pub struct Fitness {
     pub(super) regions: Vec<Reachability>,
 }
 
-impl Fitness {
+impl ReplicaHealth {
     /// Returns the most severe respect in which this replica is worse than `other`.
-    pub(super) fn find_impairment(&self, other: &Self) -> Option<Impairment> {
-        let impairments = [
-            (Impairment::Stalled, self.is_stalled && !other.is_stalled),
-            (Impairment::SlowDisk, self.has_slow_disk && !other.has_slow_disk),
-            (Impairment::DiskSpace, self.disk.is_worse_than(other.disk)),
-            (Impairment::Memory, self.memory.is_worse_than(other.memory)),
-            (Impairment::SigningKey, self.lacks_key && !other.lacks_key),
-            (Impairment::Starved, self.is_starved && !other.is_starved),
-            (Impairment::UnreachableRegion, self.has_worse_link_than(other)),
+    pub(super) fn find_degradation(&self, other: &Self) -> Option<Degradation> {
+        let degradations = [
+            (Degradation::Stalled, self.is_stalled && !other.is_stalled),
+            (Degradation::SlowDisk, self.has_slow_disk && !other.has_slow_disk),
+            (Degradation::DiskSpace, self.disk.is_worse_than(other.disk)),
+            (Degradation::Memory, self.memory.is_worse_than(other.memory)),
+            (Degradation::SigningKey, self.lacks_key && !other.lacks_key),
+            (Degradation::Starved, self.is_starved && !other.is_starved),
+            (Degradation::UnreachableRegion, self.has_worse_link_than(other)),
         ];
-        impairments.into_iter().find_map(|(impairment, applies)| applies.then_some(impairment))
+        degradations.into_iter().find_map(|(degradation, applies)| applies.then_some(degradation))
     }
 
     pub(super) fn has_worse_link_than(&self, other: &Self) -> bool {
@@ -86,8 +86,8 @@ impl Fitness {
     }
 
     /// Returns whether this replica is worse than `leader` only in less severe respects than
-    /// `impairment`. That keeps two replicas from each being the other's successor.
-    pub(super) fn can_succeed(&self, leader: &Self, impairment: Impairment) -> bool {
-        self.find_impairment(leader).is_none_or(|own| own > impairment)
+    /// `degradation`. That keeps two replicas from each being the other's successor.
+    pub(super) fn can_succeed(&self, leader: &Self, degradation: Degradation) -> bool {
+        self.find_degradation(leader).is_none_or(|own| own > degradation)
     }
 }

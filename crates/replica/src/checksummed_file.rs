@@ -10,7 +10,7 @@ use zledger_storage::{Disk, File, open_for_overwrite};
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// Returns the contents of the file `name`, if it is intact.
-pub(crate) fn load_hint(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+pub(crate) fn load_checksummed_file(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
     let bytes = read_contents(&*disk.open(name).ok()?).ok()?;
     let (hash, contents) = bytes.split_first_chunk()?;
     (*hash == hash_leaf(contents).0).then(|| contents.to_vec())
@@ -23,16 +23,20 @@ fn read_contents(file: &dyn File) -> io::Result<Vec<u8>> {
 
 /// Stores `contents` durably. A power loss leaves the earlier ones intact, even if it destroys the
 /// physical sector that is being written.
-pub(crate) fn replace_hint(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
+pub(crate) fn replace_checksummed_file(
+    disk: &dyn Disk,
+    name: &str,
+    contents: &[u8],
+) -> io::Result<()> {
     let temporary_name = format!("{name}.tmp");
     disk.create(&temporary_name)?;
-    store_hint(disk, &temporary_name, contents)?.sync()?;
+    store_checksummed_file(disk, &temporary_name, contents)?.sync()?;
     disk.rename(&temporary_name, name)?;
     disk.sync_directory()
 }
 
 /// Overwrites the file with `contents` after their hash. Returns the file, which is not synced.
-pub(crate) fn store_hint(
+pub(crate) fn store_checksummed_file(
     disk: &dyn Disk,
     name: &str,
     contents: &[u8],
@@ -56,9 +60,9 @@ mod tests {
     fn new_file_survives_a_power_loss_after_its_sync() {
         for seed in 0..20 {
             let disk = MemoryDisk::new();
-            store_hint(&disk, "hint", b"new").unwrap().sync().unwrap();
+            store_checksummed_file(&disk, "hint", b"new").unwrap().sync().unwrap();
             disk.crash(seed);
-            assert_eq!(load_hint(&disk, "hint").unwrap(), b"new", "seed {seed}");
+            assert_eq!(load_checksummed_file(&disk, "hint").unwrap(), b"new", "seed {seed}");
         }
     }
 
@@ -66,12 +70,12 @@ mod tests {
     fn power_loss_during_a_replacement_leaves_the_old_or_the_new_contents() {
         for seed in 0..100 {
             let disk = MemoryDisk::new();
-            replace_hint(&disk, "hint", b"old").unwrap();
+            replace_checksummed_file(&disk, "hint", b"old").unwrap();
             disk.set_fault(Some(Fault::FailAfter(seed % 6)));
-            let is_stored = replace_hint(&disk, "hint", b"new").is_ok();
+            let is_stored = replace_checksummed_file(&disk, "hint", b"new").is_ok();
             disk.destroy_unsynced_sectors(seed, 1);
             disk.crash(seed);
-            let contents = load_hint(&disk, "hint").unwrap();
+            let contents = load_checksummed_file(&disk, "hint").unwrap();
             assert!(contents == b"new" || contents == b"old" && !is_stored, "seed {seed}");
         }
     }
@@ -79,9 +83,9 @@ mod tests {
     #[test]
     fn unreadable_file_is_replaced() {
         let disk = MemoryDisk::new();
-        store_hint(&disk, "hint", b"old").unwrap();
+        store_checksummed_file(&disk, "hint", b"old").unwrap();
         disk.make_unreadable("hint", 0).unwrap();
-        store_hint(&disk, "hint", b"new").unwrap();
-        assert_eq!(load_hint(&disk, "hint").as_deref(), Some(&b"new"[..]));
+        store_checksummed_file(&disk, "hint", b"new").unwrap();
+        assert_eq!(load_checksummed_file(&disk, "hint").as_deref(), Some(&b"new"[..]));
     }
 }

@@ -25,7 +25,7 @@ pub(crate) type NamedElement<'a> = (&'a str, &'a Element);
 
 /// The form in which elements are hashed.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Spelling {
+pub(crate) enum CanonicalForm {
     /// That of the message, as in every digest that covers a transfer id.
     Unchanged,
     Version2,
@@ -35,7 +35,7 @@ pub(crate) enum Spelling {
     New,
 }
 
-impl Spelling {
+impl CanonicalForm {
     pub const ALL: [Self; 6] = [
         Self::Unchanged,
         Self::Version2,

@@ -8,7 +8,7 @@
 //! Such an election also commits what its winner appended earlier. So a leader that was paused holds
 //! writes until a quorum has confirmed that it still leads.
 
-use zledger_consensus::{Entry, Resumption};
+use zledger_consensus::{Entry, WriteFence};
 use zledger_types::Now;
 
 use super::ConsensusActor;
@@ -28,9 +28,9 @@ pub(crate) enum HeadVerdict {
     Contradicted,
 }
 
-/// A [`Resumption::Unconfirmed`] entry, or an epoch's first, that no [`Resumption::Confirmed`] one has
+/// A [`WriteFence::Start`] entry, or an epoch's first, that no [`WriteFence::End`] one has
 /// followed.
-pub(super) struct UnconfirmedResumption {
+pub(super) struct ActiveWriteFence {
     height: u64,
     /// The time of its execution. No head can be sent before.
     executed_at_us: Option<u64>,
@@ -56,24 +56,22 @@ impl ConsensusActor {
     }
 
     /// Takes committed entries, in order.
-    pub(super) fn track_resumption(&mut self, entries: &[Entry]) {
+    pub(super) fn track_write_fence(&mut self, entries: &[Entry]) {
         for entry in entries {
             let is_epoch_start = self.epoch_state.record_entry(entry);
-            match Resumption::from_entry(entry)
-                .or(is_epoch_start.then_some(Resumption::Unconfirmed))
-            {
-                Some(Resumption::Unconfirmed) => {
+            match WriteFence::from_entry(entry).or(is_epoch_start.then_some(WriteFence::Start)) {
+                Some(WriteFence::Start) => {
                     let height = entry.index;
-                    self.resumption = Some(UnconfirmedResumption { height, executed_at_us: None });
+                    self.write_fence = Some(ActiveWriteFence { height, executed_at_us: None });
                 }
-                Some(Resumption::Confirmed) => self.resumption = None,
+                Some(WriteFence::End) => self.write_fence = None,
                 None => {}
             }
         }
     }
 
     /// Ends the period if it is due, and returns whether submissions must wait.
-    pub(super) fn poll_resumption(&mut self, now_us: u64) -> bool {
+    pub(super) fn poll_write_fence(&mut self, now_us: u64) -> bool {
         let leadership = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let verdict = match self.context.gateway.get().head_verdict {
             Some((reported, verdict)) if Some(reported) == leadership => verdict,
@@ -82,10 +80,10 @@ impl ConsensusActor {
         // Once the alarm is executed, the service refuses the writes that it forbids.
         let is_alarm_pending = verdict == HeadVerdict::Contradicted
             && self.context.history.get_view().peers[self.context.region().index()].alarm.is_none();
-        if let Some(resumption) = &mut self.resumption
-            && resumption.height <= self.context.history.get_height()
+        if let Some(write_fence) = &mut self.write_fence
+            && write_fence.height <= self.context.history.get_height()
         {
-            let waited_us = now_us - *resumption.executed_at_us.get_or_insert(now_us);
+            let waited_us = now_us - *write_fence.executed_at_us.get_or_insert(now_us);
             let timeout_us = self.context.settings.recovery_wait_ms * 1000;
             // An earlier leader's confirmation may be among the entries up to `start_height`.
             let is_leader = leadership
@@ -93,13 +91,14 @@ impl ConsensusActor {
             let is_due = verdict != HeadVerdict::Pending || waited_us >= timeout_us;
             if is_leader && is_due && !is_alarm_pending {
                 tracing::info!(?verdict, waited_us, "the wait for the other regions has ended");
-                self.consensus.confirm_resumption();
-                self.resumption = None;
+                self.consensus.end_write_fence();
+                self.write_fence = None;
             } else if leadership.is_none() && waited_us >= FOLLOWER_WAIT_FACTOR * timeout_us {
-                self.resumption = None;
+                self.write_fence = None;
             }
         }
-        let is_waiting = self.resumption.is_some() || is_alarm_pending || !self.epoch_state.is_open;
+        let is_waiting =
+            self.write_fence.is_some() || is_alarm_pending || !self.epoch_state.is_open;
         self.context.consensus_actor.update(|status| status.is_waiting_for_regions = is_waiting);
         self.pause.liveness_check.take_if(|check| !self.consensus.is_awaiting_quorum(*check));
         if let Some((_, batcher)) = &mut self.leader_state {

@@ -6,20 +6,20 @@ use crate::Entry;
 
 /// An entry without a payload. The value is its context, which a member of release 0.1.0 ignores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Resumption {
+pub enum WriteFence {
     /// The term's leader was elected without a recovered quorum. The log may lack committed entries
     /// if more than `tolerated_rollbacks` disks were rolled back.
-    Unconfirmed = 3,
+    Start = 3,
     /// The application has ended its own checks for such a loss.
-    Confirmed = 4,
+    End = 4,
 }
 
-impl Resumption {
+impl WriteFence {
     /// Returns what `entry` states, if it is such an entry.
     pub fn from_entry(entry: &Entry) -> Option<Self> {
-        [Self::Unconfirmed, Self::Confirmed]
+        [Self::Start, Self::End]
             .into_iter()
-            .find(|resumption| *entry.context == [*resumption as u8])
+            .find(|write_fence| *entry.context == [*write_fence as u8])
     }
 
     pub(crate) fn encode_context(self) -> Bytes {
