@@ -19,7 +19,7 @@ func verifyEvents(events []event, firstIndex uint32, proof []tlog.Hash, tree tre
 	for len(leaves) < len(events) {
 		rest := events[len(leaves):]
 		if rest[0].BatchedDecision == nil {
-			leaves = append(leaves, computeHash(rest[0]))
+			leaves = append(leaves, computeEventHash(rest[0]))
 			continue
 		}
 		index := uint64(firstIndex) + uint64(len(leaves))
@@ -58,7 +58,7 @@ func computeSharedLeaf(events []event, index uint64) (leaf tlog.Hash, err error)
 			!reflect.DeepEqual(decided.Refusal, reasons[proof.Offset+uint32(runOffset)]) {
 			return leaf, fmt.Errorf("event %d of the run is not the batch's next decision", runOffset)
 		}
-		transfers = append(transfers, computeHash(decided.Transfer))
+		transfers = append(transfers, hashConcealed(decided.Transfer, decided.Transfer, 0))
 	}
 	root, err := computeRangeRoot(transfers, offset, proof.Hashes, uint64(proof.BatchSize))
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
@@ -174,8 +175,14 @@ func TestRunningCluster(t *testing.T) {
 		{"sg:1:2", "900.00", "rejected", 1},
 		{"fra:1:1", "0.01", "settled", 3},
 		{"fra:1:404", "20.00", "refunded", 3},
+		{"sg:1:2", "0.02", "settled", 1},
+		{"fra:1:404", "0.03", "refunded", 3},
 	} {
-		sent := readableTransfer{createID(index + 1), "sg:1:1", expected.payee, expected.amount, "EUR", nil, nil}
+		sent := readableTransfer{createID(index + 1), "sg:1:1", expected.payee, expected.amount, "EUR", nil, nil, nil}
+		if index >= 4 {
+			reference, details, deadline := "invoice", "Müller\nRF18", time.UnixMilli(1<<45).UTC()
+			sent.Reference, sent.Details, sent.Deadline = &reference, &details, &deadline
+		}
 		reply := pollReply[writeReply](bank, "/v1/transfers", sent, nil)
 		requireSensitivity(t, "the receipt", reply.Receipt, func() error { return root.verifyReceipt(reply.Receipt) })
 
@@ -185,7 +192,9 @@ func TestRunningCluster(t *testing.T) {
 		status, err := verifyProof(document, tree.Root)
 		requireSuccess(t, err)
 		requireEqual(t, "the status", status, provenStatus{Status: expected.status})
-		requireEqual(t, "the transfer", document.Transfer, sent)
+		if !reflect.DeepEqual(document.Transfer, sent) {
+			t.Fatalf("the transfer is %+v, expected %+v", document.Transfer, sent)
+		}
 		requireSensitivity(t, "the proof", document.Proof, func() error {
 			_, err := verifyProof(document, tree.Root)
 			return err

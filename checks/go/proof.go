@@ -28,6 +28,7 @@ type readableTransfer struct {
 	Amount        string     `json:"amount"`
 	Currency      string     `json:"currency"`
 	Reference     *string    `json:"reference,omitempty"`
+	Details       *string    `json:"details,omitempty"`
 	Deadline      *time.Time `json:"deadline,omitempty"`
 }
 
@@ -278,7 +279,8 @@ func (proof *transferProof) renderTransfer() readableTransfer {
 		CreditAccount: formatAccount(sent.CreditAccount),
 		Amount:        strings.TrimSuffix(digits[:point]+"."+digits[point:], "."),
 		Currency:      unit.code,
-		Reference:     sent.Reference.getText(),
+		Reference:     sent.Reference.getBase().getText(),
+		Details:       sent.Reference.getDetails(),
 	}
 	if sent.DeadlineMs != nil {
 		deadline := time.UnixMilli(int64(*sent.DeadlineMs)).UTC()

@@ -315,6 +315,7 @@ type transfer struct {
 
 type reference struct {
 	enum
+	encoding
 	None    *struct{}
 	Text    *string
 	Payment *payment `version:"2"`
@@ -322,6 +323,8 @@ type reference struct {
 
 	PaymentWithOrigin *paymentWithOrigin `version:"3"`
 	Return            *returnDetails     `version:"4"`
+	WithDetails       *openDetails       `version:"4"`
+	WithDigest        *concealedDetails  `version:"4"`
 }
 
 type paymentWithOrigin struct {

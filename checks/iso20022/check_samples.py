@@ -1,6 +1,7 @@
 """Submits third-party ISO 20022 samples to a cluster, and validates what the cluster sends."""
 
 import itertools
+import json
 import re
 import sys
 import uuid
@@ -153,6 +154,24 @@ def check_statements(cluster: Cluster) -> None:
             check_equal(f"the balance of {account}", (opening + total, closing), (expected,) * 2)
 
 
+def check_details(cluster: Cluster) -> None:
+    """Each credit of a sample has a message of one transaction, in the sender's version."""
+    names = []
+    for bank in BICS:
+        for event in json.loads(cluster.send_request(bank, "/v1/events"))["events"]:
+            if event["kind"] == "credit" and "details" in event:
+                document = event["details"].encode()
+                name = re.findall(r"pacs[.0-9]+", event["details"])[0]
+                # The directory has only the schemas of version 8, and sample 07 is invalid itself.
+                is_checked = name.endswith(".08") and b">PACS-MSG-1<" not in document
+                root = cluster.parse_document(document, name) if is_checked else ET.XML(document)
+                uetrs = [it.findtext("{*}UETR") for it in root.findall("*/{*}CdtTrfTxInf/{*}PmtId")]
+                check_equal("the UETRs of the details", uetrs, [event["iso20022"].get("uetr")])
+                names.append(name)
+    expected = ["pacs.008.001.08", "pacs.008.001.13", "pacs.009.001.08"]
+    check_equal("the received messages", sorted(set(names)), expected)
+
+
 def read_signed_amount(element: ET.Element) -> Decimal:
     """Return the amount of a `Bal` or `Ntry`, negated for a debit."""
     amount = Decimal(element.findtext("{*}Amt", ""))
@@ -167,6 +186,7 @@ def main() -> None:
         set_up_banks(cluster)
         check_samples(cluster, samples)
         check_other_reports(cluster, samples["01"])
+        check_details(cluster)
         check_returns(cluster)
         check_statements(cluster)
     print(f"{len(samples)} samples passed; {cluster.validated_count} messages are valid")

@@ -344,7 +344,7 @@ class _Reader:
         self.regions = regions
         # The offset of each variant that a version after the first introduced, with that version.
         self.later_variants: list[tuple[int, int]] = []
-        # The ranges of salted heads that their concealed forms replace, by start offset.
+        # The ranges of salted heads and details that concealed forms replace, by start offset.
         self.replacements: dict[int, tuple[int, bytes]] = {}
         # In the current head: the range of each sum, and each marker with the range of its tree.
         self.sum_ranges: list[tuple[int, int]] = []
@@ -459,7 +459,14 @@ class _Reader:
             amount=self.read_integer(),
             currency=self.read_currency(),
         )
-        kind = self.read_variant(("none", "text", "payment", "literal", "origin", "return"))
+        kinds = ("none", "text", "payment", "literal", "origin", "return")
+        if (kind := self.read_variant((*kinds, "details"))) == "details":
+            self.record_version(4)
+            start, salt, text = self.offset - 1, self.read_bytes(16), self.read_string()
+            self.replacements[start] = (self.offset, b"\7" + hash_leaf(salt + text.encode()))
+            if f"<UETR>{transfer.id}</UETR>" not in text:
+                self.reject_unsent_value(f"the details of {transfer.id} lack its UETR: {text!r}")
+            kind = self.read_variant(kinds)
         if kind == "return":
             reference, link = self.read_link()
         else:

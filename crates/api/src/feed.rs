@@ -56,6 +56,10 @@ pub struct FeedEvent {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The sender's party and remittance data. For an ISO 20022 payment, it is the sender's pacs.008
+    /// or pacs.009 with only this transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details: Option<String>,
     /// The ids of a transfer that was sent as an ISO 20022 payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,

@@ -25,6 +25,12 @@ pub struct TransferRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(max_length = 140, pattern = r"^[^\u0000-\u001f\u007f-\u009f]*$")]
     pub reference: Option<String>,
+    /// Party and remittance data for the receiving bank: text in any format, of 1 to 4,096 bytes.
+    /// It needs protocol version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 4096)]
+    #[schema(pattern = r"^[^\u0000-\u0008\u000b\u000c\u000e-\u001f\u007f-\u009f]*$")]
+    pub details: Option<String>,
     /// The time after which the credit account's region refuses the credit, by its own clock. A hold
     /// that has not left the debit account's region by then is refunded there.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,6 +64,10 @@ pub struct Transfer {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The sender's party and remittance data. For an ISO 20022 payment, it is the sender's pacs.008
+    /// or pacs.009 with only this transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details: Option<String>,
     /// The ids of a transfer that was sent as an ISO 20022 payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
@@ -91,10 +101,11 @@ impl From<Transfer> for TransferContent {
             amount,
             currency,
             reference,
+            details,
             deadline,
             ..
         } = transfer;
-        Self { id, debit_account, credit_account, amount, currency, reference, deadline }
+        Self { id, debit_account, credit_account, amount, currency, reference, details, deadline }
     }
 }
 

@@ -34,6 +34,7 @@ impl RegionNames<'_> {
             amount: transfer.currency.format_amount(transfer.amount).into(),
             currency: transfer.currency.code().into(),
             reference: transfer.get_reference_text().map(str::to_owned),
+            details: transfer.get_details().map(str::to_owned),
             deadline: transfer.deadline_ms.map(convert_time),
         })
     }

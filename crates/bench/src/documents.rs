@@ -48,6 +48,7 @@ pub fn build_request(layout: &AccountLayout, transfer: &Transfer) -> api::Transf
         amount: format_amount(transfer.amount, currency.decimals),
         currency: currency.code.as_str().into(),
         reference: None,
+        details: None,
         deadline: None,
     }
 }

@@ -230,6 +230,7 @@ async fn build_local_transfer(client: &Client, account: &AccountId) -> Result<Tr
         amount: "1".into(),
         currency: page.summary.currency,
         reference: None,
+        details: None,
         deadline: None,
     })
 }

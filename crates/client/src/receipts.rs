@@ -243,6 +243,7 @@ impl ProvenEvents<'_> {
                             &sent.currency,
                         )
                         && transfer.get_reference_text() == sent.reference.as_deref()
+                        && transfer.get_details() == sent.details.as_deref()
                         && transfer.deadline_ms
                             == sent.deadline.map(|time| time.as_millisecond() as u64)
                 });

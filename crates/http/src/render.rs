@@ -116,6 +116,7 @@ impl Renderer {
             amount: content.amount,
             currency: content.currency,
             reference: content.reference,
+            details: content.details,
             iso20022: convert_payment(record.transfer.id, record.transfer.reference.as_deref()),
             return_of: convert_return(record.transfer.reference.as_deref()),
             deadline: content.deadline,
@@ -162,6 +163,7 @@ impl Renderer {
             amount: transfer.currency.format_amount(transfer.amount).into(),
             currency: transfer.currency.code().into(),
             reference: transfer.get_reference_text().map(str::to_owned),
+            details: transfer.get_details().map(str::to_owned),
             deadline: transfer.deadline_ms.map(convert_time),
         }
     }

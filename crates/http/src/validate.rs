@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use zledger_api::{self as api, ProblemCode, Uuid};
 use zledger_types::{
     AccountId, AccountIdError, Amount, BankId, BulkIssuance, Currency, Genesis, MAX_BATCH_SIZE,
-    MAX_REFERENCE_BYTES, Principal, Reference, RegionId, Request, SupplyChange, Transfer,
+    MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, Principal, Reference, RegionId, Request, SupplyChange,
+    Transfer, TransferDetails,
 };
 
 use crate::{
@@ -64,6 +65,10 @@ impl Validator {
                 .deadline
                 .map(|time| convert_timestamp("deadline", time))
                 .transpose()?,
+        };
+        let transfer = match document.details {
+            Some(text) => transfer.with_details(validate_details(text)?),
+            None => transfer,
         };
         Ok((document.id, Request::Transfer(transfer)))
     }
@@ -183,6 +188,23 @@ pub(crate) fn validate_reference(text: String) -> Result<Box<str>> {
         return Err(Error::for_invalid_field("reference", text, detail));
     }
     Ok(text.into())
+}
+
+/// The error does not repeat `text`, which is personal data.
+fn validate_details(text: String) -> Result<TransferDetails> {
+    let is_refused = |character: char| character.is_control() && !"\t\n\r".contains(character);
+    if !(1..=MAX_DETAILS_BYTES).contains(&text.len()) || text.contains(is_refused) {
+        let detail = format!(
+            "expected 1 to {MAX_DETAILS_BYTES} bytes, and no control character but tabs and line ends"
+        );
+        return Err(Error::for_invalid_field("details", format!("{} bytes", text.len()), detail));
+    }
+    Ok(TransferDetails::Open { salt: generate_salt(), text: text.into() })
+}
+
+/// Returns 122 random bits.
+pub(crate) fn generate_salt() -> [u8; 16] {
+    Uuid::new_v4().into_bytes()
 }
 
 fn add_reference(request: Request, reference: Option<String>) -> Result<Request> {

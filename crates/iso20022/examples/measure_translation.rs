@@ -81,6 +81,7 @@ fn create_entry() -> StatementLine {
         })),
         return_of: None,
         reason: None,
+        details: None,
     })
 }
 

@@ -8,6 +8,7 @@ use zledger_types::{
     TransferId, is_placeholder,
 };
 
+use crate::details::PaymentDocument;
 use crate::digest::{Content, extend_digest};
 use crate::identification::derive_fallback_id;
 use crate::identity::{Resolution, describe_conflict};
@@ -39,6 +40,7 @@ pub struct Instruction {
     pub(crate) details: PaymentDetails,
     pub(crate) origin: PaymentOrigin,
     pub(crate) content: Content,
+    pub(crate) document: PaymentDocument,
     pub(crate) settlement_date: Option<String>,
     pub(crate) message: Arc<MessageDetails>,
     /// The transfer id that releases up to 0.3 gave the payment without its UETR and `TxId`.
@@ -113,6 +115,12 @@ impl Instruction {
     /// Returns whether the payment gets a record that it does not have yet.
     pub fn needs_new_record(&self) -> bool {
         matches!(self.resolution, Resolution::New | Resolution::Rejected(_))
+    }
+
+    /// Returns the most bytes that [`Route::add_details`] adds for the payment.
+    pub fn count_new_details_bytes(&self) -> usize {
+        let length = self.document.check_length().ok();
+        length.filter(|_| matches!(self.resolution, Resolution::New)).unwrap_or(0)
     }
 
     /// Returns whether the payment's outcome depends on the time.
@@ -201,7 +209,7 @@ impl Instruction {
         }
     }
 
-    /// Returns all that the chain keeps of the payment.
+    /// Returns all that the chain keeps of the payment, apart from its details.
     pub(crate) fn create_reference(&self, rejection: Option<ReasonCode>) -> Reference {
         let mut payment = self.details.clone();
         payment.rejection_code = rejection.map(|code| code.as_str().to_owned());

@@ -11,6 +11,7 @@
 mod amount;
 mod business_day;
 mod cancellation;
+mod details;
 mod digest;
 mod envelope;
 mod identification;

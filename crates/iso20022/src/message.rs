@@ -93,7 +93,7 @@ pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
             read_returns(element, &envelope).map(Body::Returns)
         }
         MessageType::Payment(payment_type) => {
-            read_payments(element, &envelope, payment_type, &id).map(Body::Payments)
+            read_payments(element, &envelope, payment_type, (&id, &name)).map(Body::Payments)
         }
         MessageType::StatusRequest => read_status_queries(element).map(Body::StatusQueries),
         MessageType::CancellationRequest => {

@@ -10,6 +10,7 @@ use uuid::Uuid;
 use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId};
 
 use crate::amount::{Decimal, read_amount};
+use crate::details::{MessageFrame, PaymentDocument};
 use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
 use crate::identification::{derive_fallback_id, read_id};
@@ -26,7 +27,7 @@ pub(crate) fn read_payments(
     message: &Element,
     envelope: &Envelope<'_>,
     payment_type: PaymentType,
-    message_id: &str,
+    (message_id, message_name): (&str, &str),
 ) -> Result<Vec<Payment>, StatusReason> {
     let header = message.require_element("GrpHdr")?;
     let transactions = list_transactions(message, "CdtTrfTxInf")?;
@@ -44,6 +45,7 @@ pub(crate) fn read_payments(
     };
     let reader = PaymentReader {
         message: Arc::new(details),
+        frame: Arc::new(MessageFrame::new(message, header, message_name)),
         payment_type,
         group_agents: GroupAgents::read(header)?,
         group_date: read_id(header, "IntrBkSttlmDt")?,
@@ -165,6 +167,7 @@ fn read_group_agent<'a>(
 
 struct PaymentReader<'a> {
     message: Arc<MessageDetails>,
+    frame: Arc<MessageFrame>,
     payment_type: PaymentType,
     group_agents: GroupAgents<'a>,
     /// The settlement date of transactions that have none.
@@ -225,6 +228,7 @@ impl PaymentReader<'_> {
                 },
                 origin,
                 content,
+                document: PaymentDocument::new(self.frame.clone(), transaction),
                 settlement_date: date.map(str::to_owned),
                 message: self.message.clone(),
                 fallback_id,

@@ -5,7 +5,7 @@
 //! rejection: otherwise a resend could settle a payment that the bank already knows as rejected.
 //! It is recorded as a transfer to the *null account*, `REGION:0:0`, which no bank can open.
 
-use zledger_types::{AccountId, BankId, Directory, Genesis, RegionId, Transfer};
+use zledger_types::{AccountId, BankId, Directory, Genesis, RegionId, Transfer, TransferDetails};
 
 use crate::identity::Resolution;
 use crate::party::{NamedAccount, Party};
@@ -41,6 +41,7 @@ pub struct Route {
     debit_account: AccountId,
     credit_account: Result<AccountId, StatusReason>,
     deadline_ms: Option<u64>,
+    details: Option<TransferDetails>,
 }
 
 impl<'a> Router<'a> {
@@ -56,8 +57,12 @@ impl<'a> Router<'a> {
         let debit_account = (named_account.filter(|account| account.bank() == self.sender))
             .or(self.context.directory.get_settlement_account(self.sender, instruction.currency))
             .unwrap_or(create_zero_account(self.home_region, self.sender));
-        let mut route =
-            Route { debit_account, credit_account: Ok(debit_account), deadline_ms: None };
+        let mut route = Route {
+            debit_account,
+            credit_account: Ok(debit_account),
+            deadline_ms: None,
+            details: None,
+        };
         route.credit_account = self.complete_route(instruction, &mut route);
         route
     }
@@ -216,6 +221,19 @@ impl Route {
         self.debit_account
     }
 
+    /// Makes the transfer of a new payment carry its message, or rejects a payment that is too large
+    /// for that. It needs protocol version 4, and a random `salt`.
+    pub fn add_details(&mut self, instruction: &Instruction, salt: [u8; 16]) {
+        if self.credit_account.is_err() || !matches!(instruction.resolution, Resolution::New) {
+            return;
+        }
+        let document = &instruction.document;
+        match document.check_length() {
+            Ok(_) => self.details = Some(TransferDetails::Open { salt, text: document.to_text() }),
+            Err(reason) => self.credit_account = Err(reason),
+        }
+    }
+
     /// Returns the transfer to submit for `instruction`. The ledger has one reason for both missing
     /// accounts, and `has_debit_account` lets the record tell them apart.
     pub fn create_transfer(&self, instruction: &Instruction, has_debit_account: bool) -> Transfer {
@@ -226,7 +244,7 @@ impl Route {
             .and_then(|&account| has_debit_account.then_some(account).ok_or(INVALID_DEBIT));
         let null_account = create_zero_account(self.debit_account.region(), BankId::TREASURY);
         let reference = instruction.create_reference(credit_account.err());
-        Transfer {
+        let transfer = Transfer {
             id: instruction.id,
             debit_account: self.debit_account,
             credit_account: credit_account.unwrap_or(null_account),
@@ -234,6 +252,10 @@ impl Route {
             currency: instruction.currency,
             reference: Some(reference.into()),
             deadline_ms: self.deadline_ms,
+        };
+        match &self.details {
+            Some(details) if credit_account.is_ok() => transfer.with_details(details.clone()),
+            _ => transfer,
         }
     }
 

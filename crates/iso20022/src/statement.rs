@@ -16,6 +16,7 @@ use zledger_api::{
 };
 use zledger_types::{PaymentDetails, Position};
 
+use crate::details::ParsedDetails;
 use crate::identification::{hash_ids, is_bic, is_uetr};
 use crate::xml::XmlWriter;
 use crate::{CONTENT_TYPE, ReasonCode, get_day_bounds};
@@ -293,18 +294,31 @@ fn write_details(
         writer.write_optional_text("TxId", transaction_id.or(calendar.map(|_| id)));
         writer.write_text("ClrSysRef", id);
     });
+    // The details of another transfer are its sender's text, which may only look like a message.
+    let details = payment.and(entry.details.as_deref()).and_then(ParsedDetails::parse);
     if let Some(account) = &entry.counterparty {
-        let (account_path, agent_path) = match entry.kind {
-            EntryKind::Credit => ("RltdPties/DbtrAcct", "RltdAgts/DbtrAgt/FinInstnId/BICFI"),
-            _ => ("RltdPties/CdtrAcct", "RltdAgts/CdtrAgt/FinInstnId/BICFI"),
+        let (counterparty, agent_path) = match entry.kind {
+            EntryKind::Credit => ("Dbtr", "RltdAgts/DbtrAgt/FinInstnId/BICFI"),
+            _ => ("Cdtr", "RltdAgts/CdtrAgt/FinInstnId/BICFI"),
         };
-        writer.write_element(account_path, |writer| write_account_id(writer, account));
+        writer.write_element("RltdPties", |writer| {
+            for (party, account_name) in [("Dbtr", "DbtrAcct"), ("Cdtr", "CdtrAcct")] {
+                details.iter().for_each(|details| details.write_party(writer, party));
+                if party == counterparty {
+                    writer.write_element(account_name, |writer| write_account_id(writer, account));
+                } else if let Some(details) = &details {
+                    details.write_account(writer, account_name);
+                }
+            }
+        });
         writer.write_optional_text(
             agent_path,
             calendar.and_then(|calendar| calendar.find_bic(account)),
         );
     }
-    writer.write_optional_text("RmtInf/Ustrd", text);
+    if !details.is_some_and(|details| details.write_remittance(writer)) {
+        writer.write_optional_text("RmtInf/Ustrd", text);
+    }
     let times = [("AccptncDtTm", entry.original_time), ("TxDtTm", calendar.map(|_| entry.time))];
     if times.iter().any(|(_, time)| time.is_some()) {
         writer.write_element("RltdDts", |writer| {

@@ -131,7 +131,12 @@ impl Call {
                 match HistoryReader::new(&context.history).find_payments(bank, lookup)? {
                     // An index that is not verified yet covers no block.
                     records if records.height == 0 => CallResult::Unavailable,
-                    records => CallResult::Payments(records.into_transfers()),
+                    records => {
+                        // The caller compares only ids and digests, and a result's size is limited.
+                        let mut transfers = records.into_transfers();
+                        transfers.iter_mut().for_each(Transfer::conceal_details);
+                        CallResult::Payments(transfers)
+                    }
                 }
             }
             Self::ListDebitedBanks => HistoryReader::new(&context.history)

@@ -37,7 +37,8 @@ use crate::members::PeerDirectory;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
 
-const MAX_FRAME_BYTES: usize = 16 << 20;
+/// A block has up to 19 MB with details. Release 0.3, which accepts 16 MiB, gets none of those.
+const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// A connection is not read while this much from its peer waits for the consensus actor.

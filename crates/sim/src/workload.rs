@@ -3,7 +3,8 @@
 use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
     AccountAction, AccountId, AdminAction, AdminRequest, Amount, BankId, BulkIssuance, Currency,
-    MAX_CHANNEL_BATCH_SIZE, RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
+    MAX_CHANNEL_BATCH_SIZE, ProtocolVersion, RegionId, Request, StatusChange, SupplyChange,
+    Transfer, TransferDetails, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -184,7 +185,7 @@ impl World {
         let destination = if is_remote { self.draw_other_region(source) } else { source };
         let debit_account = self.draw_account(source);
         let deadline_ms = START_UNIX_MS + self.now_us / 1000 + self.random.draw_uniform(0..=3000);
-        Transfer {
+        let transfer = Transfer {
             id: TransferId(self.random.draw_bytes()),
             debit_account,
             credit_account: self.draw_account(destination),
@@ -192,7 +193,14 @@ impl World {
             currency: get_currency(debit_account),
             reference: self.random.draw_bool(0.1).then(|| "invoice".into()),
             deadline_ms: self.random.draw_bool(0.1).then_some(deadline_ms),
+        };
+        // An eighth have details. The id decides, so that this takes no random draw.
+        let [selector, length, ..] = transfer.id.0;
+        if selector % 8 > 0 || self.scenario.initial_version < ProtocolVersion::V4 {
+            return transfer;
         }
+        let (salt, text) = (transfer.id.0, "d".repeat(1 + 2 * usize::from(length)).into());
+        transfer.with_details(TransferDetails::Open { salt, text })
     }
 
     /// Issues more than an opening balance, and sends all of it to another region. If `source` loses

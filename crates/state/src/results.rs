@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{Hash, MemoryTree, hash_leaf};
+use zledger_merkle::{Hash, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Block, Command, Control, DecisionBatch, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch,
@@ -194,11 +194,7 @@ impl BlockResults {
         let mut leaves = Vec::with_capacity(indexes.len().min(event_count));
         let mut buffer = Vec::new();
         self.visit_parts(block, first_index, indexes, |part| match part {
-            Part::Event(event) => {
-                buffer.clear();
-                event.encode_into(&mut buffer);
-                leaves.push(hash_leaf(&buffer));
-            }
+            Part::Event(event) => leaves.push(event.hash_with_buffer(&mut buffer)),
             Part::Run(batch, _, offsets) => {
                 leaves.resize(leaves.len() + offsets.len(), batch.compute_hash());
             }

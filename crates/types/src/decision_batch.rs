@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{MemoryTree, compute_range_root, compute_root, hash_leaf, prove_range};
+use zledger_merkle::{MemoryTree, compute_range_root, compute_root, prove_range};
 
 use crate::encoding::{Format, Tag, deliveries};
 use crate::{Event, Hash, HoldBatch, OutcomeBatch, ProtocolVersion, Refusal, Transfer, TreeHead};
@@ -41,6 +41,10 @@ impl Format for Transfer {
 
     fn get_version(&self) -> ProtocolVersion {
         Transfer::get_version(self)
+    }
+
+    fn compute_hash(&self) -> Hash {
+        self.hash_with_buffer(&mut Vec::with_capacity(128))
     }
 
     #[inline]
@@ -148,7 +152,7 @@ pub fn compute_event_leaves(
     let (mut leaves, mut buffer) = (Vec::with_capacity(events.len()), Vec::new());
     while let rest @ [event, ..] = &events[leaves.len()..] {
         let Event::Decision { sequence, batch_proof: Some(proof), .. } = event else {
-            leaves.push(hash_with_buffer(event, &mut buffer));
+            leaves.push(event.hash_with_buffer(&mut buffer));
             continue;
         };
         let index = u64::from(first_index) + leaves.len() as u64;
@@ -170,14 +174,7 @@ pub struct InvalidBatchProof {
 
 fn hash_transfers<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Vec<Hash> {
     let mut buffer = Vec::new();
-    transfers.into_iter().map(|transfer| hash_with_buffer(transfer, &mut buffer)).collect()
-}
-
-#[inline]
-fn hash_with_buffer(value: &impl Format, buffer: &mut Vec<u8>) -> Hash {
-    buffer.clear();
-    value.encode_into(buffer);
-    hash_leaf(buffer)
+    transfers.into_iter().map(|transfer| transfer.hash_with_buffer(&mut buffer)).collect()
 }
 
 fn find_reason(refusals: &[Refusal], offset: u32) -> Option<crate::Reason> {

@@ -129,7 +129,8 @@ pub trait Format: Serialize {
     }
 
     /// Returns the RFC 6962 leaf hash of the encoding. A head or a checkpoint is
-    /// [concealed](crate::Concealment) first.
+    /// [concealed](crate::Concealment) first, and so are the [details](crate::TransferDetails) of a
+    /// transfer or an event.
     fn compute_hash(&self) -> Hash {
         hash_leaf(&self.encode())
     }

@@ -2,9 +2,11 @@
 
 use std::borrow::Cow;
 
+use crate::details::hash_concealed;
 use crate::encoding::{Format, Tag, deliveries};
 use crate::{
-    AccountId, BatchProof, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer,
+    AccountId, BatchProof, Control, Hash, Outcome, ProtocolVersion, Reason, RegionId, Request,
+    Transfer,
 };
 
 /// A command together with its result. It borrows from its block where it can.
@@ -78,6 +80,10 @@ impl Format for Event<'_> {
         deliveries::write_event(self, buffer);
     }
 
+    fn compute_hash(&self) -> Hash {
+        self.hash_with_buffer(&mut Vec::with_capacity(128))
+    }
+
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Request { request, outcome: Outcome::Rejected(reason) } => {
@@ -98,6 +104,13 @@ impl Format for Event<'_> {
 }
 
 impl Event<'_> {
+    /// Like [`Format::compute_hash`]. It overwrites `buffer`.
+    #[inline]
+    pub fn hash_with_buffer(&self, buffer: &mut Vec<u8>) -> Hash {
+        let has_details = self.get_transfer().and_then(Transfer::get_details).is_some();
+        hash_concealed(self, has_details.then_some(Self::conceal_details), buffer)
+    }
+
     /// Returns the one transfer that the event is about.
     pub fn get_transfer(&self) -> Option<&Transfer> {
         match self {

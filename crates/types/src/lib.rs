@@ -23,6 +23,7 @@ mod checkpoint;
 mod concealment;
 mod credential;
 mod decision_batch;
+mod details;
 mod directory;
 mod disk;
 mod drain_timer;
@@ -89,6 +90,7 @@ pub use credential::{
 pub use decision_batch::{
     BatchProof, DecisionBatch, InvalidBatchProof, compute_event_leaves, compute_transfer_root,
 };
+pub use details::{DetailedReference, MAX_BATCH_DETAILS_BYTES, MAX_DETAILS_BYTES, TransferDetails};
 pub use directory::{
     BankIdentifier, DebitScope, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT,
     MalformedBankIdentifier,

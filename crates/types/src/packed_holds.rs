@@ -89,6 +89,11 @@ impl PackedHolds {
         self.transfer_count
     }
 
+    /// Returns the size of the columns.
+    pub fn count_encoded_bytes(&self) -> usize {
+        self.columns.len()
+    }
+
     /// Frees three quarters of the memory, until the next [`Self::get_holds`].
     pub fn free_decoded_holds(&mut self) {
         self.holds.take();

@@ -10,14 +10,17 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use uuid::Uuid;
 
-use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, ReturnDetails, TransferId};
+use crate::{
+    DetailedReference, Hash, MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, ProtocolVersion,
+    ReturnDetails, TransferDetails, TransferId,
+};
 
 /// The largest number of characters in an ISO 20022 id.
 pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
-/// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
+/// An upper bound of the encoding of a transfer without details: three ids of 4-byte characters, and the rest.
 pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 158;
 /// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
 const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
@@ -33,6 +36,8 @@ pub enum Reference {
     Literal(Box<str>),
     /// A return of another transfer, from version 4.
     Return(Box<ReturnDetails>),
+    /// Any of the others, or none, with party and remittance data, from version 4.
+    Detailed(Box<DetailedReference>),
 }
 
 /// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
@@ -122,7 +127,7 @@ impl Reference {
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Text(_) => ProtocolVersion::V1,
-            Self::Return(_) => ProtocolVersion::V4,
+            Self::Return(_) | Self::Detailed(_) => ProtocolVersion::V4,
             Self::Payment(payment) if payment.payment_type == PaymentType::Return => {
                 ProtocolVersion::V4
             }
@@ -137,10 +142,11 @@ impl Reference {
             Self::Text(text) | Self::Literal(text) => Some(text),
             Self::Payment(payment) => Some(&payment.end_to_end_id),
             Self::Return(details) => details.content.text.as_deref(),
+            Self::Detailed(detailed) => detailed.base.as_ref()?.get_text(),
         }
     }
 
-    /// Returns the total length of the texts and ids.
+    /// Returns the total length of the texts, ids and details.
     pub fn count_text_bytes(&self) -> usize {
         let count_id_bytes = |payment: &PaymentDetails| {
             let other_ids = [&payment.instruction_id, &payment.transaction_id];
@@ -156,12 +162,16 @@ impl Reference {
                     + content.text.as_deref().map_or(0, str::len)
                     + content.payment.as_ref().map_or(0, count_id_bytes)
             }
+            Self::Detailed(detailed) => {
+                detailed.base.as_ref().map_or(0, Self::count_text_bytes)
+                    + self.get_details().map_or(0, str::len)
+            }
         }
     }
 
     /// Returns the details of a return.
     pub fn get_return(&self) -> Option<&ReturnDetails> {
-        if let Self::Return(details) = self { Some(details) } else { None }
+        if let Self::Return(details) = self.get_base()? { Some(details) } else { None }
     }
 
     /// Returns the payment, if the transfer `id` came from a pacs.008 or pacs.009.
@@ -170,12 +180,13 @@ impl Reference {
             Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
             Self::Payment(payment) => Some(Cow::Borrowed(payment)),
             Self::Literal(_) | Self::Return(_) => None,
+            Self::Detailed(detailed) => detailed.base.as_ref()?.get_payment(id),
         }
     }
 
     /// Also returns the details of a pacs.004. Its ids are its original's, so they identify nothing.
     pub fn get_payment_or_return(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
-        match self {
+        match self.get_base()? {
             Self::Return(details) => details.content.payment.as_ref().map(Cow::Borrowed),
             _ => self.get_payment(id),
         }
@@ -251,46 +262,102 @@ impl PaymentDetails {
 
 /// The encoding of an optional reference. Its first two variants have the bytes of an `Option`.
 #[derive(Serialize, Deserialize)]
-enum Encoding<Text, Payment, Return> {
+enum Encoding<Text, Payment, Return, Base> {
     None,
     Text(Text),
     Payment(Payment),
     Literal(Text),
     PaymentWithOrigin(Payment, PaymentOrigin),
     Return(Return),
+    WithDetails([u8; 16], Text, Base),
+    WithDigest(Hash, Base),
+}
+
+/// The variants that can follow details.
+#[derive(Deserialize)]
+enum BaseEncoding {
+    None,
+    Text(Box<str>),
+    Payment(Box<PaymentDetails>),
+    Literal(Box<str>),
+    PaymentWithOrigin(Box<PaymentDetails>, PaymentOrigin),
+    Return(Box<ReturnDetails>),
+}
+
+struct BorrowedReference<'a>(Option<&'a Reference>);
+
+impl Serialize for BorrowedReference<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            None => Encoding::None,
+            Some(Reference::Text(text)) => Encoding::Text(&**text),
+            Some(Reference::Payment(payment)) => match payment.origin {
+                None => Encoding::Payment(payment),
+                Some(origin) => Encoding::PaymentWithOrigin(payment, origin),
+            },
+            Some(Reference::Literal(text)) => Encoding::Literal(&**text),
+            Some(Reference::Return(details)) => Encoding::Return(details),
+            Some(Reference::Detailed(detailed)) => {
+                let base = Self(detailed.base.as_ref());
+                match &detailed.details {
+                    TransferDetails::Open { salt, text } => {
+                        Encoding::WithDetails(*salt, &**text, base)
+                    }
+                    TransferDetails::Digest(digest) => Encoding::WithDigest(*digest, base),
+                }
+            }
+        }
+        .serialize(serializer)
+    }
+}
+
+impl BaseEncoding {
+    fn into_reference(self) -> Option<Reference> {
+        Some(match self {
+            Self::None => return None,
+            Self::Text(text) => Reference::Text(text),
+            Self::Payment(payment) => Reference::Payment(payment),
+            Self::Literal(text) => Reference::Literal(text),
+            Self::PaymentWithOrigin(mut payment, origin) => {
+                payment.origin = Some(origin);
+                Reference::Payment(payment)
+            }
+            Self::Return(details) => Reference::Return(details),
+        })
+    }
 }
 
 pub(crate) fn serialize<S: Serializer>(
     reference: &Option<Box<Reference>>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    match reference.as_deref() {
-        None => Encoding::None,
-        Some(Reference::Text(text)) => Encoding::Text(text),
-        Some(Reference::Payment(payment)) => match payment.origin {
-            None => Encoding::Payment(payment),
-            Some(origin) => Encoding::PaymentWithOrigin(payment, origin),
-        },
-        Some(Reference::Literal(text)) => Encoding::Literal(text),
-        Some(Reference::Return(details)) => Encoding::Return(details),
-    }
-    .serialize(serializer)
+    BorrowedReference(reference.as_deref()).serialize(serializer)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Box<Reference>>, D::Error> {
-    Ok(Some(Box::new(match Encoding::deserialize(deserializer)? {
+    use BaseEncoding as Base;
+    let (base, details) = match Encoding::<Box<str>, _, _, Base>::deserialize(deserializer)? {
         Encoding::None => return Ok(None),
-        Encoding::Text(text) => Reference::Text(text),
-        Encoding::Payment(payment) => Reference::Payment(payment),
-        Encoding::Literal(text) => Reference::Literal(text),
-        Encoding::PaymentWithOrigin(mut payment, origin) => {
-            payment.origin = Some(origin);
-            Reference::Payment(payment)
+        Encoding::Text(text) => (Base::Text(text), None),
+        Encoding::Payment(payment) => (Base::Payment(payment), None),
+        Encoding::Literal(text) => (Base::Literal(text), None),
+        Encoding::PaymentWithOrigin(payment, origin) => {
+            (Base::PaymentWithOrigin(payment, origin), None)
         }
-        Encoding::Return(details) => Reference::Return(details),
-    })))
+        Encoding::Return(details) => (Base::Return(details), None),
+        Encoding::WithDetails(_, text, _) if !(1..=MAX_DETAILS_BYTES).contains(&text.len()) => {
+            return Err(de::Error::invalid_length(text.len(), &"details of 1 to 4,096 bytes"));
+        }
+        Encoding::WithDetails(salt, text, base) => {
+            (base, Some(TransferDetails::Open { salt, text: text.into() }))
+        }
+        Encoding::WithDigest(digest, base) => (base, Some(TransferDetails::Digest(digest))),
+    };
+    let base = base.into_reference();
+    let Some(details) = details else { return Ok(base.map(Box::new)) };
+    Ok(Some(Box::new(Reference::Detailed(Box::new(DetailedReference { base, details })))))
 }
 
 #[cfg(test)]

@@ -102,7 +102,7 @@ impl Request {
                 Some(Reference::Literal(text)) if new != old => {
                     *old == Transfer { reference: Some(text.as_ref().into()), ..new.clone() }
                 }
-                _ => new == old,
+                _ => new.is_equal_without_salt(old),
             },
             (Self::Attributed(_), _) | (_, Self::Attributed(_)) => {
                 self.get_operation() == recorded.get_operation()
@@ -128,6 +128,12 @@ impl Request {
             | Self::IssueBulk(_)
             | Self::Administer(_) => BankId::TREASURY,
         }
+    }
+
+    /// Returns the length of a transfer's details, or 0.
+    pub fn count_details_bytes(&self) -> usize {
+        let Self::Transfer(transfer) = self else { return 0 };
+        transfer.get_details().map_or(0, str::len)
     }
 
     /// Returns the cost of ordering and executing the request, in units of one transfer.

@@ -43,6 +43,7 @@ impl Operation {
             amount: "1".into(),
             currency: CURRENCY.into(),
             reference: None,
+            details: None,
             deadline: None,
         };
         let status = match self {

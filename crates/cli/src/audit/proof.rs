@@ -110,6 +110,9 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     write_row("verified", format!("transfer {}", transfer.id))?;
     write_row("amount", format!("{} {}", transfer.amount, transfer.currency))?;
     write_row("accounts", format!("{} -> {}", transfer.debit_account, transfer.credit_account))?;
+    if let Some(details) = &transfer.details {
+        write_row("details", format!("{details:?}"))?;
+    }
     if let Some(reference) = &transfer.reference {
         write_row("reference", format!("{reference:?}"))?;
     }

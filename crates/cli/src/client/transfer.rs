@@ -76,6 +76,9 @@ struct SendArguments {
     /// Free text for the receiving bank
     #[arg(long)]
     reference: Option<String>,
+    /// Party and remittance data for the receiving bank, of at most 4,096 bytes
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    details: Option<String>,
     /// The RFC 3339 time after which the payee's region refuses the credit, and a hold that has not
     /// left the payer's region is refunded
     #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
@@ -148,8 +151,16 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
 }
 
 async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()> {
-    let SendArguments { debit_account, credit_account, amount, currency, id, reference, deadline } =
-        arguments;
+    let SendArguments {
+        debit_account,
+        credit_account,
+        amount,
+        currency,
+        id,
+        reference,
+        details,
+        deadline,
+    } = arguments;
     let client = options.open_owner_session(&debit_account)?.client;
     let id = resolve_request_id(id);
     let request = TransferRequest {
@@ -159,6 +170,7 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
         amount,
         currency,
         reference,
+        details,
         deadline,
     };
     let outcome = client.send_transfer(&request).await.context(format!("transfer {id}"))?;
@@ -183,6 +195,7 @@ async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
         ("credit_account", Some(transfer.credit_account.to_string())),
         ("amount", Some(format!("{} {}", transfer.amount, transfer.currency))),
         ("reference", transfer.reference.clone()),
+        ("details", transfer.details.as_ref().map(|details| format!("{details:?}"))),
         ("return_of", transfer.return_of.as_ref().map(|link| link.original_id.to_string())),
         ("deadline", transfer.deadline.map(|time| time.to_string())),
         ("time", transfer.time.map(|time| time.to_string())),

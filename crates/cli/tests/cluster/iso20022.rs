@@ -117,7 +117,9 @@ async fn bank_cannot_debit_or_learn_about_another_bank() {
     let auditor = cluster.get_client("auditor");
     let block = auditor.send_raw_request("sg", Method::GET, &path, "").await.unwrap();
     let block = String::from_utf8_lossy(&block);
-    assert!(block.contains(&transfer.reference.unwrap()) && !block.contains(CUSTOMER_NAME));
+    assert!(block.contains(&transfer.reference.unwrap()) && block.contains(CUSTOMER_NAME));
+    let result = cluster.get_client("bank-3").send_raw_request("sg", Method::GET, &path, "").await;
+    assert_refused(result.map(|_| Vec::new()), ProblemCode::Forbidden);
     cluster.check_invariants().await;
 }
 

@@ -18,6 +18,7 @@ mod command_output;
 mod compatibility;
 mod credentials;
 mod deployment_guide;
+mod details;
 mod detours;
 mod dev_command;
 mod double_rollback;

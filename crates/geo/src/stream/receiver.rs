@@ -25,8 +25,8 @@ const MAX_PROPOSED_TRANSFERS: u64 = 256 * MAX_CHANNEL_BATCH_SIZE as u64;
 /// Bounds the same in channel batches, which hold few transfers if they were closed in real time.
 const MAX_PROPOSED_CHANNEL_BATCHES: u64 = 4096;
 /// The largest range that is accepted. The last channel batch of a range may exceed the profile's
-/// size.
-const MAX_RANGE_BYTES: u64 = 1 << 20;
+/// size, and has up to 1.2 MB with details.
+const MAX_RANGE_BYTES: u64 = 2 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
 const MAX_HEAD_COUNT: usize = 8192;
 

@@ -33,6 +33,7 @@ impl Renderer {
             currency: entry.money.map(|(_, currency)| currency.code().into()),
             iso20022: render_payment(&entry, true),
             return_of: convert_return(entry.reference.as_deref()),
+            details: entry.get_details().map(str::to_owned),
             reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         })
@@ -94,6 +95,7 @@ impl Renderer {
             balance: currency.format_amount(balance).into(),
             iso20022: render_payment(&entry, parses_summaries),
             return_of: convert_return(entry.reference.as_deref()),
+            details: entry.get_details().map(str::to_owned),
             reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         }

@@ -1,8 +1,9 @@
 //! Writes a document piece by piece into a buffer that the caller can drain at any point.
 
-use quick_xml::escape::partial_escape;
+use quick_xml::escape::{escape, partial_escape};
+use zledger_types::MAX_DETAILS_BYTES;
 
-use super::is_xml_character;
+use super::{Element, is_xml_character};
 
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 const SUPPLEMENT_NAMESPACE: &str = "urn:zledger:pacs.002:1";
@@ -15,8 +16,35 @@ pub(crate) struct XmlWriter<'a>(pub &'a mut Vec<u8>);
 impl XmlWriter<'_> {
     /// Opens `Document` in the namespace of `message_name`, such as `pacs.002.001.10`.
     pub fn open_document(&mut self, message_name: &str) {
-        let declaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
-        self.append([declaration, "<Document xmlns=\"", NAMESPACE_PREFIX, message_name, "\">"]);
+        self.append(["<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"]);
+        self.open_root(message_name);
+    }
+
+    /// Like [`Self::open_document`], without the XML declaration.
+    pub fn open_root(&mut self, message_name: &str) {
+        self.append(["<Document xmlns=\"", NAMESPACE_PREFIX, &escape(message_name), "\">"]);
+    }
+
+    /// Writes `element` without prefixes or indentation, in a parent of `parent_namespace`. The
+    /// output is incomplete if the buffer ends up above [`MAX_DETAILS_BYTES`].
+    pub fn copy_element(&mut self, element: &Element, parent_namespace: &str) {
+        self.append(["<", &element.name]);
+        if *element.namespace != *parent_namespace {
+            self.append([" xmlns=\"", &escape(&*element.namespace), "\""]);
+        }
+        if !element.currency.is_empty() {
+            self.append([" Ccy=\"", &escape(element.currency.as_str()), "\""]);
+        }
+        self.append([">"]);
+        self.append_escaped(element.get_text());
+        for child in &element.children {
+            // A long namespace is repeated for each child that differs from its parent.
+            if self.0.len() > MAX_DETAILS_BYTES {
+                return;
+            }
+            self.copy_element(child, &element.namespace);
+        }
+        self.append(["</", &element.name, ">"]);
     }
 
     #[inline(always)]

@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod chain;
+mod details;
 mod directory;
 mod forms;
 mod identity;

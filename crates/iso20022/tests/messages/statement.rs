@@ -42,6 +42,7 @@ fn encode_statement(date: &str, time_zone: &str, time: &str, has_calendar: bool)
             iso20022: None,
             return_of: None,
             reason: None,
+            details: None,
         })
     };
     let calendar = BusinessCalendar { time_zone, bics: Default::default(), totals: None };

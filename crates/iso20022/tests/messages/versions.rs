@@ -102,6 +102,7 @@ fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
         iso20022: convert_payment(id.into(), Some(&reference)),
         return_of: None,
         reason: None,
+        details: None,
     };
     let mut output = Vec::new();
     Camt053Encoder::new(entry.time).encode_line(&StatementLine::Entry(entry), &mut output);

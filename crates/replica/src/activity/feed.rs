@@ -9,7 +9,7 @@ use zledger_types::service::{EntryKind, FeedPage};
 use super::ActivityReader;
 use super::entries::{Activity, BorrowedEntry, visit_activity};
 use super::holds::HoldFinder;
-use super::reader::MAX_PAGE_WEIGHT;
+use super::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT};
 use crate::history::ExecutedBlock;
 
 /// Collects a page from entries that may start before it.
@@ -17,6 +17,7 @@ struct PageBuilder {
     page: FeedPage,
     after_sequence: u64,
     limit: usize,
+    details_bytes: usize,
     /// The sequence number of the last entry that was seen.
     sequence: u64,
 }
@@ -24,10 +25,12 @@ struct PageBuilder {
 impl PageBuilder {
     fn add_entry(&mut self, entry: &BorrowedEntry<'_>, block: &ExecutedBlock) {
         self.sequence += 1;
-        if self.page.entries.len() == self.limit {
+        if self.page.entries.len() == self.limit || self.details_bytes >= MAX_PAGE_DETAILS_BYTES {
             self.page.has_more = true;
         } else if self.sequence > self.after_sequence {
-            self.page.entries.push(entry.to_entry(block));
+            let entry = entry.to_entry(block);
+            self.details_bytes += entry.get_details().map_or(0, str::len);
+            self.page.entries.push(entry);
             let compute_hash = || block.record.header.compute_hash();
             self.page.block_hashes.entry(block.height()).or_insert_with(compute_hash);
         }
@@ -44,7 +47,8 @@ impl ActivityReader<'_> {
         limit: usize,
     ) -> io::Result<Option<FeedPage>> {
         let page = FeedPage::default();
-        let mut builder = PageBuilder { page, after_sequence, limit, sequence: 0 };
+        let mut builder =
+            PageBuilder { page, after_sequence, limit, details_bytes: 0, sequence: 0 };
         let (mut holds, mut first_index, mut weight) = (HoldFinder::with_outbox(Some(bank)), 0, 0);
         while !builder.page.has_more {
             let known_count = builder.sequence.max(after_sequence);

@@ -13,6 +13,8 @@ use crate::history::{ExecutedBlock, History};
 
 /// A page ends once its blocks have this weight, which bounds its cost at about 100 ms.
 pub(super) const MAX_PAGE_WEIGHT: usize = 1 << 20;
+/// A page takes no further entry once its details have this size.
+pub(super) const MAX_PAGE_DETAILS_BYTES: usize = 4 << 20;
 
 /// A larger page is read at low priority. A smaller one is rarely worth a thread of its own.
 pub(crate) const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;

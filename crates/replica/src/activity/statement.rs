@@ -14,7 +14,7 @@ use zledger_types::service::{
 use zledger_types::{AccountId, Currency, RegionId, Tally};
 
 use super::entries::{visit_activity, visit_entries};
-use super::reader::MAX_PAGE_WEIGHT;
+use super::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT};
 use super::section_scan::{BlockItems, ItemFilter, RunWorkers};
 use super::tree::FANOUT;
 use super::{ActivityReader, ChannelCounts};
@@ -60,7 +60,8 @@ impl ActivityReader<'_> {
         }
         let page =
             StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor, revision: 0 };
-        let mut builder = PageBuilder { page, limit, weight: 0, resolved_counts: None };
+        let mut builder =
+            PageBuilder { page, limit, details_bytes: 0, weight: 0, resolved_counts: None };
         if builder.page.cursor.section == StatementSection::Entries
             && self.read_section(&mut builder, &run_workers)?.is_continue()
         {
@@ -158,6 +159,7 @@ impl ActivityReader<'_> {
 struct PageBuilder {
     page: StatementPage,
     limit: usize,
+    details_bytes: usize,
     /// The weight of the blocks that had an item, which is the same on every replica.
     weight: usize,
     /// Present in the section of the open holds.
@@ -184,7 +186,8 @@ impl PageBuilder {
 
     /// Breaks, and changes nothing, if the item belongs to the next page.
     fn add_item(&mut self, entry: AccountEntry) -> ControlFlow<()> {
-        let is_full = self.count_items() == self.limit;
+        let is_full =
+            self.count_items() == self.limit || self.details_bytes >= MAX_PAGE_DETAILS_BYTES;
         let StatementPage { entries, open_holds, cursor, .. } = &mut self.page;
         let (direction, (amount, _)) =
             (entry.kind.get_direction().zip(entry.money)).expect("an item changes the balance");
@@ -193,6 +196,7 @@ impl PageBuilder {
             return ControlFlow::Break(());
         }
         cursor.consumed_count += 1;
+        self.details_bytes += entry.get_details().filter(|_| is_listed).map_or(0, str::len);
         let tally = match (self.resolved_counts, direction) {
             (Some(_), _) => &mut cursor.open_holds,
             (None, Direction::Credit) => &mut cursor.credits,

@@ -38,7 +38,7 @@ use super::{AssignedPositions, Delivery, Submission, SubmitError};
 /// once that queue has contributed this much.
 const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
 /// A round takes no further delivery once it has this many bytes of them. With its requests, a block
-/// then fits a frame between replicas, which has 16 MiB.
+/// then fits a frame between replicas.
 const ROUND_DELIVERY_BYTES: usize = 4 << 20;
 /// One delivery batch executes while the next commits. A third would wait, and local requests
 /// behind it.

@@ -19,9 +19,17 @@ pub(super) const MAX_SMALL_WEIGHT: usize = 64;
 /// The capacity of each submission queue, of which one bank gets at most half.
 const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
 
+/// This many bytes of details weigh as much as a transfer, which can be as large without any. So a
+/// limit on the weight bounds the bytes of a queue or a round as it does without details.
+const DETAILS_BYTES_PER_WEIGHT: usize = 512;
+
+fn compute_queue_weight(request: &Request) -> usize {
+    request.get_weight() + request.count_details_bytes().div_ceil(DETAILS_BYTES_PER_WEIGHT)
+}
+
 /// Returns whether `requests` weigh at most [`MAX_SMALL_WEIGHT`].
 pub(crate) fn is_small(requests: &[Request]) -> bool {
-    let weights = requests.iter().map(Request::get_weight);
+    let weights = requests.iter().map(compute_queue_weight);
     weights.take(MAX_SMALL_WEIGHT + 1).sum::<usize>() <= MAX_SMALL_WEIGHT
 }
 
@@ -107,7 +115,7 @@ impl Intake {
 
     fn push_whole(&mut self, bank: BankId, whole: Part, now_ns: u64) -> Result<(), SubmitError> {
         let (requests, peak_rate) = (&whole.submission.requests, self.limiter.get_peak_rate(bank));
-        let weight = requests.iter().map(Request::get_weight).sum();
+        let weight = requests.iter().map(compute_queue_weight).sum();
         let is_small = weight <= MAX_SMALL_WEIGHT;
         match self.schedule.reserve_time((bank, peak_rate), requests, is_small, now_ns) {
             Release::Now => {
@@ -168,7 +176,7 @@ impl Intake {
         let (mut parts, mut weight) = (self.large.take(limit), 0);
         while weight < limit && self.get_release_ns() <= now.monotonic_us * 1000 {
             let (_, part) = self.scheduled.pop_first().expect("a part has a release time");
-            weight += part.submission.requests.len();
+            weight += part.submission.requests.iter().map(compute_queue_weight).sum::<usize>();
             parts.push(part);
         }
         parts

@@ -13,7 +13,7 @@ use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
 use zledger_types::{
     Block, BlockHeader, Command, Event, Hash, PackedHolds, QuarantineKind, Receipt,
-    ReplicaSignature, Signer, compute_event_leaves,
+    ReplicaSignature, Request, Signer, Transfer, compute_event_leaves,
 };
 
 use super::event_path;
@@ -141,7 +141,22 @@ impl ExecutedBlock {
             Command::Control(control) => Event::Control(Cow::Borrowed(control)).encode().len(),
             _ => 0,
         });
-        self.get_weight() + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
+        self.get_weight()
+            + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
+            + self.estimate_details_bytes() / size_of::<Transfer>()
+    }
+
+    /// Packed holds are not decoded for it: all that exceeds the size of plain ones counts.
+    fn estimate_details_bytes(&self) -> usize {
+        let commands = self.block.commands.iter().map(|command| match command {
+            Command::DeliverHolds(_, holds) => {
+                holds.transfers.iter().filter_map(Transfer::get_details).map(str::len).sum()
+            }
+            Command::DeliverPackedHolds(_, packed) => (packed.count_encoded_bytes())
+                .saturating_sub(packed.get_transfer_count() * size_of::<Transfer>()),
+            _ => 0,
+        });
+        self.block.requests.iter().map(Request::count_details_bytes).chain(commands).sum()
     }
 
     /// Calls `visit` with the index of each event and the event.

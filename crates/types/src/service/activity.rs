@@ -35,6 +35,13 @@ pub struct AccountEntry {
     pub reason: Option<Reason>,
 }
 
+impl AccountEntry {
+    /// See [`Reference::get_details`].
+    pub fn get_details(&self) -> Option<&str> {
+        self.reference.as_ref()?.get_details()
+    }
+}
+
 /// What happened to an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryKind {

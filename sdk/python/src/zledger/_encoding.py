@@ -12,6 +12,8 @@ from .errors import InvalidReceiptError
 FIRST_VERSION = 1
 LATEST_VERSION = 4
 HASH_BYTES = 32
+SALT_BYTES = 16
+DIGEST_VARIANT = 7
 CONTINUATION_BIT = 0x80
 
 Item = TypeVar("Item")
@@ -39,6 +41,8 @@ class Reader:
         self._data = data
         self._offset = 0
         self.version = FIRST_VERSION
+        # The ranges that are hashed in another form, in order: the start, the end and that form.
+        self._replacements: list[tuple[int, int, bytes]] = []
 
     def raise_version(self, version: int) -> None:
         """Record that the value being read has a variant which `version` introduced."""
@@ -90,10 +94,20 @@ class Reader:
     def read_hashed(self, tag: Tag, read_item: Callable[[], Item]) -> tuple[Item, bytes]:
         """Return a nested value and its hash."""
         start, outer_version, self.version = self._offset, self.version, FIRST_VERSION
-        item = read_item()
-        digest = hash_value(tag, self._data[start : self._offset], self.version)
+        earlier_count = len(self._replacements)
+        item, fields = read_item(), b""
+        for first, end, replacement in self._replacements[earlier_count:]:
+            fields, start = fields + self._data[start:first] + replacement, end
+        digest = hash_value(tag, fields + self._data[start : self._offset], self.version)
         self.raise_version(outer_version)
         return item, digest
+
+    def read_details(self) -> str:
+        """Read the salt and the text after a variant. A hash covers their digest instead."""
+        start, salt, text = self._offset - 1, self.read_bytes(SALT_BYTES), self.read_text()
+        digest = hashlib.sha256(b"\0" + salt + text.encode()).digest()
+        self._replacements.append((start, self._offset, bytes([DIGEST_VARIANT]) + digest))
+        return text
 
     def read_prefix(self, tag: Tag) -> int:
         """Return the version that a top-level value states."""

@@ -192,24 +192,28 @@ class EventDecoder:
             "debit_account": self._read_account(),
             "credit_account": self._read_account(),
             **self._read_money(),
-            "reference": self._read_reference(),
+            **self._read_reference(),
             "deadline": self._reader.read_optional(lambda: read_time(self._reader)),
         }
 
-    def _read_reference(self) -> str | None:
-        """Return the text of a reference, which for a payment is its `EndToEndId`."""
-        read_text = self._reader.read_text
-        variants: Sequence[tuple[int, Callable[[], str | None]]] = (
+    def _read_reference(self) -> Fields:
+        """Return the details, and the text of a reference: for a payment, its `EndToEndId`."""
+        reader = self._reader
+        bases: Sequence[tuple[int, Callable[[], str | None]]] = (
             (1, lambda: None),
-            (1, read_text),
+            (1, reader.read_text),
             (2, self._read_payment),
-            (2, read_text),
+            (2, reader.read_text),
             (3, self._read_payment_with_origin),
             (4, self._read_return),
         )
-        version, read_variant = self._reader.read_variant(variants)
-        self._reader.raise_version(version)
-        return read_variant()
+        details, base = None, reader.read_variant((*bases, None))
+        if base is None:
+            reader.raise_version(4)
+            details, base = reader.read_details(), reader.read_variant(bases)
+        version, read_base = base
+        reader.raise_version(version)
+        return {"reference": read_base(), "details": details}
 
     def _read_return(self) -> str | None:
         reader = self._reader

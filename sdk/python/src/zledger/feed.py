@@ -47,6 +47,7 @@ class FeedEvent(msgspec.Struct, frozen=True, gc=False, kw_only=True):
     amount: Decimal | None = None
     currency: str | None = None
     reference: str | None = None
+    details: str | None = None
     _iso20022: dict[str, object] | None = msgspec.field(default=None, name="iso20022")
     _return_of: dict[str, object] | None = msgspec.field(default=None, name="return_of")
     reason: str | None = None

@@ -74,6 +74,8 @@ class TransferRequest(Request):
     amount: RequestAmount
     currency: str
     reference: str | None = None
+    details: str | None = None
+    """Party and remittance data for the receiving bank, of at most 4,096 bytes."""
     deadline: Deadline | None = None
     """The time after which the credit account's region refuses the credit, in milliseconds."""
 
@@ -189,6 +191,8 @@ class Transfer(Reply):
     amount: Amount
     currency: str
     reference: str | None = None
+    details: str | None = None
+    """The sender's data. For an ISO 20022 payment, its message with only this transaction."""
     iso20022: Iso20022Payment | None = None
     return_of: ReturnLink | None = None
     deadline: AwareDatetime | None = None

@@ -29,6 +29,7 @@ class StatementEntry(Reply):
     amount: Amount
     balance: Amount
     reference: str | None = None
+    details: str | None = None
     iso20022: Iso20022Payment | None = None
     return_of: ReturnLink | None = None
     reason: str | None = None

@@ -67,6 +67,7 @@ mod tests {
             amount: "1.50".into(),
             currency: "EUR".into(),
             reference: None,
+            details: None,
             deadline: None,
         };
         assert_eq!(

@@ -45,6 +45,7 @@ pub fn build_marker(lane: &PriorityClass, id: Uuid, note: &str) -> TransferReque
         amount: "0.01".into(),
         currency: "EUR".into(),
         reference: Some(format!("{IMPORT_MARKER_PREFIX}{note}")),
+        details: None,
         deadline: Some(Timestamp::UNIX_EPOCH),
     }
 }

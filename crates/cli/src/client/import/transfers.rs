@@ -250,6 +250,7 @@ fn parse_content(
         amount: currency.format_amount(amount).into(),
         currency: currency.code().into(),
         reference: (!reference.is_empty()).then(|| reference.to_owned()),
+        details: None,
         deadline: parse_cell("deadline", deadline, parse_deadline)?,
     })
 }

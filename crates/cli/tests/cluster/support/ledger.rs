@@ -31,6 +31,7 @@ pub fn build_transfer(debit_account: &str, credit_account: &str, amount: u64) ->
         amount: amount.to_string().into(),
         currency: CURRENCY.into(),
         reference: None,
+        details: None,
         deadline: None,
     }
 }

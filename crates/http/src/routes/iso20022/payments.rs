@@ -10,8 +10,8 @@ use zledger_types::service::{
     TransferRecord,
 };
 use zledger_types::{
-    BankId, CredentialId, PaymentKey, Precondition, Principal, ProtocolVersion, Receipt, Request,
-    TimeBounds, Transfer, get_unix_ms,
+    BankId, CredentialId, MAX_BATCH_DETAILS_BYTES, PaymentKey, Precondition, Principal,
+    ProtocolVersion, Receipt, Request, TimeBounds, Transfer, get_unix_ms,
 };
 
 use super::Answer;
@@ -19,6 +19,7 @@ use crate::{
     Backend,
     error::{Error, Result},
     service::{Service, exempt_new_writes},
+    validate::generate_salt,
 };
 
 /// How often a message is resolved while concurrent messages record payments with its keys.
@@ -146,8 +147,15 @@ async fn route_payments<B: Backend>(
             let detail = format!("this region's directory has no bank {bank}");
             Error::new(ProblemCode::Forbidden, detail)
         })?;
+        let has_details = settings.administration.protocol_version >= ProtocolVersion::V4;
+        if has_details {
+            check_details_bytes(&payments)?;
+        }
         let route_payment = |instruction: &Instruction| {
-            let (route, id) = (router.route_payment(instruction), instruction.end_to_end_id());
+            let (mut route, id) = (router.route_payment(instruction), instruction.end_to_end_id());
+            if has_details {
+                route.add_details(instruction, generate_salt());
+            }
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
@@ -159,6 +167,20 @@ async fn route_payments<B: Backend>(
         Ok((payments, routes))
     };
     service.run_job(item_count, route).await
+}
+
+/// Each payment repeats the group header, so the details can be larger than the message.
+fn check_details_bytes(payments: &[Payment]) -> Result<()> {
+    let byte_count: usize =
+        list_instructions(payments).map(Instruction::count_new_details_bytes).sum();
+    if byte_count <= MAX_BATCH_DETAILS_BYTES {
+        return Ok(());
+    }
+    let detail = format!(
+        "with a group header each, the new payments have {byte_count} bytes, and the limit is \
+         {MAX_BATCH_DETAILS_BYTES}; nothing was submitted, so split the message"
+    );
+    Err(Error::new(ProblemCode::TooLarge, detail))
 }
 
 pub(super) fn create_unclear_schedule_error(id: &str) -> Error {

@@ -134,6 +134,7 @@ pub fn build_transfer(debit_account: &str, credit_account: &str) -> api::Transfe
         amount: "1.00".into(),
         currency: "EUR".into(),
         reference: None,
+        details: None,
         deadline: None,
     }
 }
