@@ -35,6 +35,7 @@ mod machine;
 mod pages;
 mod region;
 mod spill;
+mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -52,6 +53,8 @@ pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
 pub use self::incidents::IncidentReport;
 use self::region::RegionReplay;
+pub use self::tables::{TableOptions, TableReport};
+use self::tables::{Tables, VerifiedExport};
 use crate::export::{StartStatements, get_blocks_path, get_state_path};
 use crate::finding::merge_finding;
 use crate::members::find_fork;
@@ -70,6 +73,8 @@ pub struct ReplayOptions {
     pub save_interval: Duration,
     /// Authenticates the saved state. It must be unknown to whoever supplies the export.
     pub state_key: [u8; 16],
+    /// The CSV files to write if there is no finding.
+    pub tables: TableOptions,
 }
 
 /// The result of a replay. After a finding, it covers only what `unchecked` does not list.
@@ -100,6 +105,9 @@ pub struct ReplayReport {
     /// The checks that were not made. It is empty unless there is a finding.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unchecked: Vec<String>,
+    /// Present if CSV files were written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tables: Option<TableReport>,
 }
 
 /// The size of one region's history.
@@ -148,6 +156,7 @@ pub fn replay_export(
     let (manifest, statements) = Manifest::load(&Manifest::get_path(directory), genesis)?;
     let has_unfinished_extension = Manifest::get_extension_path(directory).try_exists()?;
     let statements = list_complete_statements(directory, genesis, &manifest, statements)?;
+    let tables = Tables::create(&options.tables)?;
     let mut omissions = Vec::new();
     for (name, omission) in &manifest.omissions {
         omissions.extend(omission.verify(genesis, name)?.into_iter().map(|it| (name, it)));
@@ -220,6 +229,14 @@ pub fn replay_export(
         if report.findings.iter().all(|it| it.region.as_ref() != Some(name)) {
             report.findings.push(finding);
         }
+    }
+    if let Some(tables) = tables
+        && report.findings.is_empty()
+        && report.unchecked.is_empty()
+    {
+        let (regions, work_directory, poll) = (&regions, &work_directory, &|| report_bytes(0));
+        let export = VerifiedExport { genesis, directory, regions, options, work_directory, poll };
+        report.tables = Some(tables.write_rows(&export)?);
     }
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);

@@ -168,6 +168,7 @@ fn replay_files(genesis: &Genesis, files: Vec<(String, Vec<u8>)>) -> Option<Repl
         hash_thread_count: NonZeroUsize::MIN,
         save_interval: Duration::MAX,
         state_key: [0; 16],
+        tables: zledger_audit::TableOptions::default(),
     };
     replay_export(directory.path(), genesis, &options, |_, _| ControlFlow::Continue(())).ok()
 }

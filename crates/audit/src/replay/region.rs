@@ -54,7 +54,7 @@ pub struct RegionReplay {
     pub spill: Spill,
     pub statement: SignedTreeHead,
     /// The root at which the export starts, and the pages of its state.
-    start: Option<(StateRoot, RecordFile)>,
+    pub start: Option<(StateRoot, RecordFile)>,
     directory: PathBuf,
     key: StateKey,
     /// One for each item of `state.file_codes`.

@@ -104,6 +104,7 @@ impl Runner {
                 hash_thread_count: NonZeroUsize::MIN,
                 save_interval: Duration::from_hours(1),
                 state_key: rand::random(),
+                tables: zledger_audit::TableOptions::default(),
             };
             replay_export(directory.path(), cluster.genesis(), &options, |_, _| {
                 ControlFlow::Continue(())

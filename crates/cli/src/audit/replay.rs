@@ -7,14 +7,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use serde_json::json;
-use zledger_audit::{Finding, ReplayOptions, ReplayReport, replay_export};
+use zledger_audit::{Finding, ReplayOptions, ReplayReport, TableOptions, replay_export};
 use zledger_config::{Access, write_file};
 
 use super::{create_progress_bar, create_runtime, save_evidence};
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("tables").multiple(true)))]
 pub struct Arguments {
     /// The directory that `audit export` wrote
     #[arg(value_name = "DIR")]
@@ -28,6 +29,15 @@ pub struct Arguments {
     /// Where to write the evidence of a finding [default: evidence.json in the work directory]
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
+    /// Write the transfers, issuances and redemptions up to the checkpoint to this new CSV file
+    #[arg(long, value_name = "FILE", group = "tables")]
+    transfers: Option<PathBuf>,
+    /// Write the balances at the checkpoint to this new CSV file
+    #[arg(long, value_name = "FILE", group = "tables")]
+    balances: Option<PathBuf>,
+    /// The checkpoint of the CSV files [default: the last one that the export covers]
+    #[arg(long, value_name = "NUMBER", requires = "tables")]
+    checkpoint: Option<u64>,
     /// The number of threads that decode and hash, for each region
     #[arg(long, default_value = "2", value_name = "COUNT")]
     hash_threads: NonZeroUsize,
@@ -49,6 +59,11 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
             eprintln!("warning: this replay cannot be resumed: {error:#}");
             rand::random()
         }),
+        tables: TableOptions {
+            transfers_path: arguments.transfers.clone(),
+            balances_path: arguments.balances.clone(),
+            checkpoint: arguments.checkpoint,
+        },
     };
     let runtime = create_runtime()?;
     let interrupt = runtime.spawn(tokio::signal::ctrl_c());
@@ -63,6 +78,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
     let (report, seconds) = (result?, start_time.elapsed().as_secs_f64());
     let default_path = options.work_directory.join("evidence.json");
     save_evidence(&report.findings, arguments.evidence.as_ref().unwrap_or(&default_path));
+    if report.tables.is_none() && (arguments.transfers.is_some() || arguments.balances.is_some()) {
+        eprintln!("warning: no CSV file was written, because the replay has a finding");
+    }
     if arguments.json {
         let mut document = json!(report);
         document["seconds"] = seconds.into();
@@ -145,6 +163,9 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
         return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
+    if let Some(tables) = &report.tables {
+        writeln!(output, "wrote CSV at checkpoint {}, root {}", tables.checkpoint, tables.root)?;
+    }
     let rate = (report.event_count - report.resumed_event_count) as f64 / seconds;
     writeln!(
         output,

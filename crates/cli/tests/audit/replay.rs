@@ -325,6 +325,7 @@ fn replay_resumes_after_every_page() {
             hash_thread_count: NonZeroUsize::new(3).unwrap(),
             save_interval: Duration::MAX,
             state_key: [1; 16],
+            tables: zledger_audit::TableOptions::default(),
         };
         let replay_one_page = |_| {
             let stop = |_, _| ControlFlow::Break(());

@@ -1,5 +1,7 @@
 //! The auditor's commands find nothing in an honest cluster, whatever fails in it.
 
+pub mod tables;
+
 use std::path::Path;
 
 use serde_json::{Value, json};

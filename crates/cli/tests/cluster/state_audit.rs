@@ -120,6 +120,15 @@ async fn replay_starts_at_a_state_root_and_recomputes_the_later_ones() {
     }
     assert_eq!(recent["channels"], whole["channels"]);
     assert_eq!(recent["channels"][0]["released_count"], 149);
+    let number = crate::auditing::tables::check_table_sums(&cluster, "whole").await;
+    let command = "audit replay recent --trust-root trust-root.json --balances recent.csv";
+    assert!(cluster.run_failing(&format!("{command} --checkpoint 1")).await.contains("not cover"));
+    let recent_number = cluster.run_json(command).await["tables"]["checkpoint"].as_u64().unwrap();
+    assert!(recent_number <= number);
+    let command = "audit replay whole --trust-root trust-root.json --balances whole.csv";
+    cluster.run_json(&format!("{command} --checkpoint {recent_number}")).await;
+    let read_file = |name| fs::read_to_string(cluster.get_directory().join(name)).unwrap();
+    assert_eq!(read_file("recent.csv"), read_file("whole.csv"));
 
     let error = cluster
         .run_failing("audit export --cluster cluster.json --output whole --from-state")

@@ -132,6 +132,7 @@ async fn readmit_after_closure(cluster: TestCluster) -> TestCluster {
     check_endings(&cluster, endings).await;
     assert!(verify_proof(&cluster, &refunded[1]).await.contains("refunded"));
     audit_ledger(&cluster).await;
+    crate::auditing::tables::check_table_sums(&cluster, "history").await;
     cluster
 }
 
