@@ -48,7 +48,7 @@ pub use directory::{Bank, Directory, DirectoryChange};
 pub use feed::{DEFAULT_PAGE_ITEMS, EntryKind, FeedEvent, FeedFormat, FeedPage, MAX_PAGE_ITEMS};
 pub use flows::{ChannelFlows, FlowReport, IncomingFlow, OutgoingFlow};
 pub use limits::{LimitSettings, LimitStatus, LimitUsage, Memory};
-pub use listing::{AuditKind, AuditRecord, ListPage, ListedAccount, SupplyProof};
+pub use listing::{AuditKind, AuditRecord, HoldFilter, ListPage, ListedAccount, SupplyProof};
 pub use members::{Enrollment, Member, MemberSets};
 pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
 pub use payment::Iso20022Payment;
@@ -97,6 +97,7 @@ display_as_json_name!(
     AuditKind,
     Direction,
     EntryKind,
+    HoldFilter,
     HoldEnding,
     HoldVerdict,
     LinkBlocker,

@@ -20,6 +20,18 @@ pub struct ListPage<Item> {
     pub next_cursor: Option<String>,
 }
 
+/// Selects open holds by the role that the listing's bank has in them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldFilter {
+    /// Those to the bank.
+    Incoming,
+    /// Those from the bank.
+    Outgoing,
+    /// Both.
+    All,
+}
+
 /// An account in its current state, with the time of its opening.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListedAccount {

@@ -3,8 +3,8 @@
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use zledger_api::{
-    AccountId, AuditKind, AuditRecord, BulkIssuanceRequest, Currency, ListPage, ListedAccount,
-    Outcome, SupplyProof, SupplyRequest, Transfer, Uuid,
+    AccountId, AuditKind, AuditRecord, BulkIssuanceRequest, Currency, HoldFilter, ListPage,
+    ListedAccount, Outcome, SupplyProof, SupplyRequest, Transfer, Uuid,
 };
 
 use crate::activity::{format_query, format_value};
@@ -21,6 +21,8 @@ pub struct ListQuery {
     pub account: Option<AccountId>,
     /// For transfers and the audit trail: the whole reference, or an ISO 20022 id.
     pub reference: Option<String>,
+    /// For transfers: only those whose money the region, as their source, still holds.
+    pub holds: Option<HoldFilter>,
     /// For accounts.
     pub currency: Option<Currency>,
     /// For the audit trail.
@@ -130,6 +132,7 @@ impl Client {
             ("bank", format_value(&query.bank)),
             ("account", format_value(&query.account)),
             ("reference", format_value(&query.reference)),
+            ("holds", format_value(&query.holds)),
             ("currency", format_value(&query.currency)),
             ("kind", format_value(&query.kind)),
             ("from", format_value(&query.from)),

@@ -85,7 +85,7 @@ use crate::routes::{
         monitoring::check_readiness,
         monitoring::get_openapi,
     ),
-    components(schemas(api::AuditKind, api::Direction, api::FeedFormat, api::Problem, api::StatementFormat, api::StatementLine, api::ReceiptMode, api::TreeName)),
+    components(schemas(api::AuditKind, api::Direction, api::FeedFormat, api::HoldFilter, api::Problem, api::StatementFormat, api::StatementLine, api::ReceiptMode, api::TreeName)),
     security(("mutual_tls" = [])),
     modifiers(&CommonParts)
 )]

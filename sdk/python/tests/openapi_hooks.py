@@ -38,7 +38,7 @@ LEDGER_RULES = re.compile(
             "^from: expected at most",
             "^account: the account (does not exist|is in|is closed)",
             "^bank: the account belongs to bank",
-            "^bank: a search of transfers by reference needs",
+            "^bank: a search of transfers by (reference|the direction of holds) needs",
             "^body: FF01",
             "the body is no recovery step",
             r"floating point `\d+\.0`",

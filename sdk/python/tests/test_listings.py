@@ -29,6 +29,24 @@ def list_items(pages: Iterable[ListPage[Item]]) -> list[Item]:
     return [item for page in pages for item in page.items]
 
 
+def test_open_holds_are_listed_at_their_source(cluster: LocalCluster) -> None:
+    payer, payee = cluster.open_account("sg", 1, "2"), cluster.open_account("fra", 2)
+    reference = str(uuid4())
+    request = build_transfer(payer, payee, "1").model_copy(update={"reference": reference})
+    sender, receiver = cluster.create_client("bank-1"), cluster.create_client("bank-2")
+    incoming = ListQuery(holds="incoming", reference=reference)
+    outgoing = ListQuery(holds="outgoing", reference=reference)
+    with cluster.inject_fault("cut", "heal"):
+        sender.send_transfer(request)
+        for client, query, expected in [
+            (receiver, incoming, [request.id]),
+            (receiver, outgoing, []),
+            (sender, outgoing, [request.id]),
+        ]:
+            assert [it.id for it in list_items(client.iterate_transfers("sg", query))] == expected
+    wait_until("the hold ends", lambda: not list_items(receiver.iterate_transfers("sg", incoming)))
+
+
 def test_transfers_are_listed_by_account_reference_and_time(cluster: LocalCluster) -> None:
     bank, reference = cluster.create_client("bank-1"), f"März & {uuid4()}"
     payer, payee = cluster.open_account("sg", 1, "2"), cluster.open_account("sg", 2)

@@ -1,11 +1,14 @@
-//! `zledger transfer list`, `zledger account list` and `zledger audit-trail`.
+//! `zledger transfer list` and `holds`, `zledger account list` and `zledger audit-trail`.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures_util::future::join_all;
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::api::{
-    AccountId, AuditRecord, Currency, ListPage, ListedAccount, MAX_PAGE_ITEMS, Transfer,
+    AccountId, AuditRecord, Currency, HoldFilter, ListPage, ListedAccount, MAX_PAGE_ITEMS, Transfer,
 };
 use zledger_client::{Client, Error, ListQuery};
 
@@ -45,6 +48,19 @@ pub struct Search {
     reference: Option<String>,
     #[command(flatten)]
     selection: Selection,
+}
+
+#[derive(Args)]
+pub struct HoldArguments {
+    /// The bank that sent the holds, or that they are for
+    #[arg(long)]
+    bank: u16,
+    /// List only the holds to the bank, or only those from it
+    #[arg(long, default_value = "all", value_parser = ["incoming", "outgoing", "all"])]
+    direction: String,
+    /// The source region to ask. It can be repeated [default: every region]
+    #[arg(long = "region", value_name = "REGION")]
+    regions: Vec<String>,
 }
 
 #[derive(Args)]
@@ -142,6 +158,31 @@ impl Listing {
 }
 
 pub(super) async fn print_transfers(options: &Options, search: Search) -> Result<()> {
+    print_transfer_pages(search.open_listing(options, None).await?).await
+}
+
+/// Prints the holds of every region that answers, and then fails if another one did not.
+pub(super) async fn print_holds(options: &Options, arguments: HoldArguments) -> Result<()> {
+    let HoldArguments { bank, direction, regions } = arguments;
+    let session = options.open_session(&format!("bank-{bank}"))?;
+    let mut regions = BTreeSet::from_iter(regions);
+    if regions.is_empty() {
+        regions.extend(session.cluster.regions.keys().cloned());
+    }
+    let holds = Some(serde_json::from_value::<HoldFilter>(direction.into())?);
+    // Concurrently, so that a region's timeout delays no other region's holds.
+    let listings = regions.into_iter().map(async |region| {
+        let (client, json) = (session.client.clone(), options.json);
+        let query = ListQuery { bank: Some(bank), holds, ..ListQuery::default() };
+        let listing = Listing { client, region: region.clone(), query, json };
+        Some(format!("{region}: {:#}", print_transfer_pages(listing).await.err()?))
+    });
+    let failures = Vec::from_iter(join_all(listings).await.into_iter().flatten());
+    ensure!(failures.is_empty(), "the list of holds is incomplete. {}", failures.join("; "));
+    Ok(())
+}
+
+async fn print_transfer_pages(listing: Listing) -> Result<()> {
     let header = ["TIME", "ID", "FROM", "TO", "AMOUNT", "STATUS", "REFERENCE"];
     let format_row = |transfer: Transfer| {
         [
@@ -154,7 +195,6 @@ pub(super) async fn print_transfers(options: &Options, search: Search) -> Result
             transfer.reference.unwrap_or_default(),
         ]
     };
-    let listing = search.open_listing(options, None).await?;
     listing.print_pages(Client::list_transfers, header, format_row).await
 }
 

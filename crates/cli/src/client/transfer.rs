@@ -52,6 +52,8 @@ enum Command {
     Returns(returns::OriginalKey),
     /// List or search transfers, by bank, account, time or reference
     List(super::listings::Search),
+    /// List the open holds from or to a bank, in every region that answers
+    Holds(super::listings::HoldArguments),
     /// Show a transfer and its current status
     Show(TransferKey),
     /// Fetch a transfer's proof, for `audit verify-proof`
@@ -144,6 +146,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
             Command::Return(arguments) => returns::return_transfer(&options, arguments).await,
             Command::Returns(original) => returns::list_returns(&options, original).await,
             Command::List(search) => super::listings::print_transfers(&options, search).await,
+            Command::Holds(arguments) => super::listings::print_holds(&options, arguments).await,
             Command::Show(key) => show_transfer(&options, key).await,
             Command::Proof(arguments) => fetch_proof(&options, arguments).await,
         }

@@ -1,5 +1,6 @@
 //! Listings, searches, the audit trail, and the records and proofs of issuances.
 
+mod holds;
 mod recovery;
 mod upgrade;
 

@@ -48,7 +48,7 @@ macro_rules! define_parameters {
             fn to_listing(&self) -> Listing<'_> {
                 let Self { bank, from, to, limit, .. } = *self;
                 let cursor = self.cursor.as_deref().filter(|text| !text.is_empty());
-                Listing { bank, account: None, reference: None, from, to, limit, cursor }
+                Listing { bank, account: None, reference: None, holds: None, from, to, limit, cursor }
             }
         }
     };
@@ -61,6 +61,9 @@ define_parameters!(TransferParameters {
     /// The operator and the auditor must also pass `bank` or `account`.
     #[param(min_length = 1, max_length = 140)]
     reference: Option<String>,
+    /// Lists only the transfers whose money this region, as their source, still holds. With
+    /// `incoming` or `outgoing`, the operator and the auditor must also pass `bank` or `account`.
+    holds: Option<api::HoldFilter>,
 });
 
 define_parameters!(AccountParameters {
@@ -90,7 +93,8 @@ pub(crate) async fn list_transfers<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let (account, reference) = (parameters.account.as_deref(), parameters.reference.as_deref());
-    let listing = Listing { account, reference, ..parameters.to_listing() };
+    let listing =
+        Listing { account, reference, holds: parameters.holds, ..parameters.to_listing() };
     let render = |renderer: &Renderer, _: &ListQuery, item| {
         let ListItem::Transfer(record) = item else { return None };
         Some(renderer.render_transfer(&record, None))
@@ -173,6 +177,7 @@ struct Listing<'a> {
     bank: Option<u16>,
     account: Option<&'a str>,
     reference: Option<&'a str>,
+    holds: Option<api::HoldFilter>,
     from: Option<Timestamp>,
     to: Option<Timestamp>,
     limit: Option<usize>,
@@ -252,8 +257,11 @@ impl Listing<'_> {
             let detail = format!("expected 1 to {MAX_REFERENCE_BYTES} bytes");
             return Err(Error::for_invalid_field("reference", text, detail));
         }
-        if subject == ListSubject::Transfers && self.reference.is_some() && bank.is_none() {
-            let detail = "a search of transfers by reference needs bank or account";
+        let has_direction = self.holds.is_some_and(|filter| filter != api::HoldFilter::All);
+        let needs_bank = self.reference.is_some() || has_direction;
+        if subject == ListSubject::Transfers && needs_bank && bank.is_none() {
+            let filter = if has_direction { "the direction of holds" } else { "reference" };
+            let detail = format!("a search of transfers by {filter} needs bank or account");
             return Err(api::Problem::new(ProblemCode::InvalidRequest, detail)
                 .with_field("bank")
                 .into());
@@ -261,6 +269,10 @@ impl Listing<'_> {
         check_period(self.from, self.to)?;
         let [from_ms, to_ms] = [self.from, self.to].map(|time| time.map(round_up_to_ms));
         let reference = self.reference.map(str::to_owned);
+        let subject = self.holds.map_or(subject, |filter| ListSubject::OpenHolds {
+            sender: bank.filter(|_| filter == api::HoldFilter::Outgoing),
+            receiver: bank.filter(|_| filter == api::HoldFilter::Incoming),
+        });
         Ok(ListQuery { subject, bank, account, reference, from_ms, to_ms })
     }
 }

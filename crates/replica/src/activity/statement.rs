@@ -112,21 +112,28 @@ impl ActivityReader<'_> {
     /// Moves `cursor` past the segments whose holds are all resolved at the end of the statement,
     /// and returns the resolved counts at that end.
     fn skip_resolved_holds(&self, cursor: &mut StatementCursor) -> io::Result<ChannelCounts> {
-        let start = self.find_segment(0, |end| end.height >= cursor.last_height)?.start;
+        let (counts, first_height) = self.locate_open_holds(cursor.last_height)?;
+        cursor.next_height = cursor.next_height.max(first_height);
+        Ok(counts)
+    }
+
+    /// Returns the resolved counts after the block `last_height`, and a lower bound of the heights
+    /// of the holds that were open then.
+    pub(super) fn locate_open_holds(&self, last_height: u64) -> io::Result<(ChannelCounts, u64)> {
+        let start = self.find_segment(0, |end| end.height >= last_height)?.start;
         let mut counts = start.resolved_counts;
-        for block in self.read_blocks(start.height + 1..=cursor.last_height) {
+        for block in self.read_blocks(start.height + 1..=last_height) {
             visit_activity(&*block?, |activity| activity.update_resolved_counts(&mut counts));
         }
         let mut prefixes = counts;
         for (destination, prefix) in (0..).map(RegionId).zip(&mut prefixes) {
-            let skipped = self.get_view().find_first_skipped_at(destination, cursor.last_height);
+            let skipped = self.get_view().find_first_skipped_at(destination, last_height);
             *prefix = skipped.map_or(*prefix, |sequence| sequence.min(*prefix));
         }
         let oldest = self.find_segment(0, |end| {
             end.sent_counts.iter().zip(&prefixes).any(|(sent, resolved)| sent > resolved)
         })?;
-        cursor.next_height = cursor.next_height.max(oldest.start.height + 1);
-        Ok(counts)
+        Ok((counts, oldest.start.height + 1))
     }
 
     /// Breaks if the page ends before the section.

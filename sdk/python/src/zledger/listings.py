@@ -20,6 +20,8 @@ class ListQuery(Request):
     """For transfers and the audit trail."""
     reference: str | None = None
     """For transfers and the audit trail: the whole reference, or one of a payment's ids."""
+    holds: Literal["incoming", "outgoing", "all"] | None = None
+    """For transfers: only those whose money the region, as their source, still holds."""
     currency: str | None = None
     """For accounts."""
     kind: AuditKind | None = None

@@ -64,7 +64,9 @@ impl Term<'_> {
 /// has any of its terms.
 pub(super) fn list_conditions(query: &ListQuery) -> Vec<Vec<Term<'_>>> {
     let (classes, owner) = match &query.subject {
-        ListSubject::Transfers => (vec![Class::Transfers], query.bank),
+        ListSubject::Transfers | ListSubject::OpenHolds { .. } => {
+            (vec![Class::Transfers], query.bank)
+        }
         ListSubject::Accounts(currency) => (vec![Class::Openings(*currency)], None),
         ListSubject::AuditTrail(kinds) => (kinds.iter().copied().map(Class::Audit).collect(), None),
     };

@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_types::service::{ListPage, ListQuery, ListSubject};
-use zledger_types::{Event, Position, Request};
+use zledger_types::view::RegionView;
+use zledger_types::{BankId, Event, Outcome, Position, Request};
 
 use super::Version;
 use super::keys::{Class, Key, Term, list_conditions, visit_terms};
@@ -75,8 +76,13 @@ impl<'a> SearchReader<'a> {
                 break;
             }
             let mut matches = self.scan_segment(&segment, &conditions, &mut weight)?;
-            if let ListSubject::Accounts(_) = query.subject {
-                self.remove_repeated_openings(index, &mut matches)?;
+            match query.subject {
+                ListSubject::Accounts(_) => self.remove_repeated_openings(index, &mut matches)?,
+                ListSubject::OpenHolds { sender, receiver } => {
+                    let view = activity.get_view();
+                    matches.retain(|found| found.is_open_hold(&view, sender, receiver));
+                }
+                ListSubject::Transfers | ListSubject::AuditTrail(_) => {}
             }
             page.items.extend(matches.into_iter().filter(|found| range.contains(&found.position)));
             if let Some(next) = page.items.get(limit) {
@@ -103,7 +109,11 @@ impl<'a> SearchReader<'a> {
             let height_before = found.transpose()?.map_or(default_height, |(_, height)| height);
             io::Result::Ok(Position { height: height_before + 1, index: 0 })
         };
-        let first = find_position(query.from_ms, 0)?;
+        let mut first = find_position(query.from_ms, 0)?;
+        if let ListSubject::OpenHolds { .. } = query.subject {
+            let (_, height) = activity.locate_open_holds(activity.height)?;
+            first = first.max(Position { height, index: 0 });
+        }
         Ok(start.map_or(first, |start| start.max(first))
             ..find_position(query.to_ms, activity.height)?)
     }
@@ -202,6 +212,28 @@ impl<'a> SearchReader<'a> {
 }
 
 impl Match {
+    fn is_open_hold(
+        &self,
+        view: &RegionView,
+        sender: Option<BankId>,
+        receiver: Option<BankId>,
+    ) -> bool {
+        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
+            (&self.event, self.event.get_transfer())
+        else {
+            return false;
+        };
+        let destination = transfer.credit_account.region();
+        sender.is_none_or(|bank| bank == transfer.debit_account.bank())
+            && receiver.is_none_or(|bank| bank == transfer.credit_account.bank())
+            && !view.is_resolved(destination, sequence)
+            && view.channels[destination.index()]
+                .cancellations
+                .masks
+                .find_reason(sequence)
+                .is_none()
+    }
+
     pub fn get_opened_account(&self) -> Option<zledger_types::AccountId> {
         let Event::Request { request, .. } = &self.event else { return None };
         let Request::OpenAccount(account, _) = **request else { return None };

@@ -3,7 +3,7 @@
 use std::io;
 
 use zledger_types::service::{
-    AuditRecord, ListItem, ListPage, ListQuery, ListSubject, ServiceError,
+    AuditRecord, ListItem, ListPage, ListQuery, ListSubject, ServiceError, Status,
 };
 use zledger_types::{Event, Position};
 
@@ -36,7 +36,7 @@ impl<P: Ports> Service<P> {
                 if is_large { self.ports.run_at_low_priority(find) } else { find() }
             })?;
         tracing::debug!(item_count = matches.len(), weight, "read a page of a listing");
-        let items = match query.subject {
+        let mut items: Vec<_> = match query.subject {
             ListSubject::Accounts(_) => self.describe_accounts(&matches).await?,
             _ => self.read_index(|_| {
                 let mut reader = HistoryReader::new(history);
@@ -46,6 +46,11 @@ impl<P: Ports> Service<P> {
                     .collect()
             })?,
         };
+        if let ListSubject::OpenHolds { .. } = query.subject {
+            // A hold can end between the search and its description.
+            items
+                .retain(|item| matches!(item, ListItem::Transfer(it) if it.status == Status::Held));
+        }
         Ok(ListPage { items, next_position })
     }
 

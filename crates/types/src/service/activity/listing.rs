@@ -30,6 +30,13 @@ pub enum ListSubject {
     Accounts(Option<Currency>),
     /// The requests of these kinds, rejected ones included.
     AuditTrail(Vec<AuditKind>),
+    /// The transfers whose money the region still holds.
+    OpenHolds {
+        /// Selects those from this bank.
+        sender: Option<BankId>,
+        /// Selects those to this bank.
+        receiver: Option<BankId>,
+    },
 }
 
 /// A class of requests in the audit trail.
