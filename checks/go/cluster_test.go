@@ -178,7 +178,10 @@ func TestRunningCluster(t *testing.T) {
 		{"sg:1:2", "0.02", "settled", 1},
 		{"fra:1:404", "0.03", "refunded", 3},
 	} {
-		sent := readableTransfer{createID(index + 1), "sg:1:1", expected.payee, expected.amount, "EUR", nil, nil, nil}
+		sent := readableTransfer{createID(index + 1), "sg:1:1", expected.payee, expected.amount, "EUR", nil, nil, nil, nil}
+		if floor := "0.05"; index%2 == 1 {
+			sent.MinAvailable = &floor
+		}
 		if index >= 4 {
 			reference, details, deadline := "invoice", "Müller\nRF18", time.UnixMilli(1<<45).UTC()
 			sent.Reference, sent.Details, sent.Deadline = &reference, &details, &deadline

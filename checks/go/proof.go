@@ -29,6 +29,7 @@ type readableTransfer struct {
 	Currency      string     `json:"currency"`
 	Reference     *string    `json:"reference,omitempty"`
 	Details       *string    `json:"details,omitempty"`
+	MinAvailable  *string    `json:"min_available,omitempty"`
 	Deadline      *time.Time `json:"deadline,omitempty"`
 }
 
@@ -271,16 +272,23 @@ func (proof *transferProof) renderTransfer() readableTransfer {
 		return fmt.Sprintf("%s:%d:%d", proof.getRegionName(a.getRegion()), a.getBank(), a.Number)
 	}
 	unit := currencies[sent.Currency]
-	digits := fmt.Sprintf("%0*d", unit.decimalCount+1, sent.Amount)
-	point := len(digits) - unit.decimalCount
+	formatAmount := func(value amount) string {
+		digits := fmt.Sprintf("%0*d", unit.decimalCount+1, value)
+		point := len(digits) - unit.decimalCount
+		return strings.TrimSuffix(digits[:point]+"."+digits[point:], ".")
+	}
 	readable := readableTransfer{
 		ID:            fmt.Sprintf("%x-%x-%x-%x-%x", sent.ID[:4], sent.ID[4:6], sent.ID[6:8], sent.ID[8:10], sent.ID[10:]),
 		DebitAccount:  formatAccount(sent.DebitAccount),
 		CreditAccount: formatAccount(sent.CreditAccount),
-		Amount:        strings.TrimSuffix(digits[:point]+"."+digits[point:], "."),
+		Amount:        formatAmount(sent.Amount),
 		Currency:      unit.code,
 		Reference:     sent.Reference.getBase().getText(),
 		Details:       sent.Reference.getDetails(),
+	}
+	if floor := sent.Reference.getBase().Floor; floor != nil {
+		text := formatAmount(floor.MinAvailable)
+		readable.MinAvailable = &text
 	}
 	if sent.DeadlineMs != nil {
 		deadline := time.UnixMilli(int64(*sent.DeadlineMs)).UTC()

@@ -325,6 +325,12 @@ type reference struct {
 	Return            *returnDetails     `version:"4"`
 	WithDetails       *openDetails       `version:"4"`
 	WithDigest        *concealedDetails  `version:"4"`
+	Floor             *balanceFloor      `version:"4"`
+}
+
+type balanceFloor struct {
+	MinAvailable amount
+	Text         *string
 }
 
 type paymentWithOrigin struct {
@@ -375,6 +381,8 @@ func (r reference) getText() *string {
 		return &r.PaymentWithOrigin.Payment.EndToEndID
 	case r.Return != nil:
 		return r.Return.Text
+	case r.Floor != nil:
+		return r.Floor.Text
 	case r.Literal != nil:
 		return r.Literal
 	default:

@@ -106,6 +106,7 @@ class Request:
     currency: str = ""
     reference: str | None = None
     deadline_ms: int | None = None
+    min_available: int = 0
     items: tuple[tuple[str, int], ...] = ()
     is_by_operator: bool = False
     link: Link | None = field(default=None, compare=False)
@@ -460,15 +461,21 @@ class _Reader:
             currency=self.read_currency(),
         )
         kinds = ("none", "text", "payment", "literal", "origin", "return")
-        if (kind := self.read_variant((*kinds, "details"))) == "details":
+        if (kind := self.read_variant((*kinds, "details", "digest", "floor"))) == "details":
             self.record_version(4)
             start, salt, text = self.offset - 1, self.read_bytes(16), self.read_string()
             self.replacements[start] = (self.offset, b"\7" + hash_leaf(salt + text.encode()))
             if f"<UETR>{transfer.id}</UETR>" not in text:
                 self.reject_unsent_value(f"the details of {transfer.id} lack its UETR: {text!r}")
             kind = self.read_variant(kinds)
+        if kind == "digest":
+            raise EvidenceError(f"the details of {transfer.id} are concealed")
         if kind == "return":
             reference, link = self.read_link()
+        elif kind == "floor":
+            self.record_version(4)
+            transfer = replace(transfer, min_available=self.read_integer())
+            reference, link = self.read_optional(self.read_string), None
         else:
             reference, link = self.read_reference(kind, transfer.id), None
         deadline_ms = self.read_optional(self.read_integer)

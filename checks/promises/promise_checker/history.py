@@ -267,6 +267,7 @@ def parse_transfer(body: Json) -> Request:
         body["currency"],
         iso20022.remove_summary(body.get("reference")),
         parse_time(body["deadline"]) if "deadline" in body else None,
+        parse_amount(body["min_available"], body["currency"]) if "min_available" in body else 0,
     )
 
 

@@ -249,7 +249,7 @@ class Model:
                 yield STATUS_REASONS[account.status]
             if account.currency not in ("", request.currency):
                 yield "currency_mismatch"
-            if account.available + change < 0:
+            if account.available + change < (request.min_available if change < 0 else 0):
                 yield "insufficient_funds"
 
     def _list_status_obstacles(self, request: Request) -> Iterator[str]:

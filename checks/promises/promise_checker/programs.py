@@ -69,8 +69,9 @@ def _list_arguments(call: Call, message: Path, report: Path) -> list[str]:
         return ["iso20022", "submit", str(message), f"--output={report}", region]
     if url.path == "/v1/transfers":
         values = [body[name] for name in ("debit_account", "credit_account", "amount", "currency")]
-        names = [name for name in ("id", "reference", "deadline") if name in body]
-        return ["transfer", "send", *values, *(f"--{name}={body[name]}" for name in names)]
+        names = [name for name in ("id", "reference", "deadline", "min_available") if name in body]
+        options = [f"--{name.replace('_', '-')}={body[name]}" for name in names]
+        return ["transfer", "send", *values, *options]
     *_, transfer_id, action = url.path.split("/")
     if action == "cancel":
         return ["transfer", "cancel", transfer_id, region]

@@ -241,7 +241,11 @@ class Workload:
             exchange = await self._send_call(replace(call, is_first_attempt=False))
 
     async def _send_transfer(self, region: str) -> None:
-        call = self._build_transfer_call(self._draw_transfer(self._draw_account(region)))
+        transfer = self._draw_transfer(self._draw_account(region))
+        if self._client.is_latest_version_active and self._draw_chance(0.3):
+            floor = 10 ** self._random.randint(0, 10)
+            transfer["min_available"] = format_amount(floor, transfer["currency"])
+        call = self._build_transfer_call(transfer)
         await self._send_with_retries(replace(call, is_first_attempt=True))
 
     async def _send_batch(self, region: str) -> None:

@@ -31,6 +31,10 @@ pub struct TransferRequest {
     #[schema(min_length = 1, max_length = 4096)]
     #[schema(pattern = r"^[^\u0000-\u0008\u000b\u000c\u000e-\u001f\u007f-\u009f]*$")]
     pub details: Option<String>,
+    /// Rejects the transfer with `insufficient_funds` if less than this would remain `available` in
+    /// the debit account. The receiving bank can read it. It needs protocol version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_available: Option<Amount>,
     /// The time after which the credit account's region refuses the credit, by its own clock. A hold
     /// that has not left the debit account's region by then is refunded there.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,6 +78,9 @@ pub struct Transfer {
     /// Present if the transfer is a return.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub return_of: Option<Box<crate::ReturnLink>>,
+    /// The sender's floor for the debit account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_available: Option<Amount>,
     /// The sender's deadline.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Timestamp>,
@@ -102,10 +109,21 @@ impl From<Transfer> for TransferContent {
             currency,
             reference,
             details,
+            min_available,
             deadline,
             ..
         } = transfer;
-        Self { id, debit_account, credit_account, amount, currency, reference, details, deadline }
+        Self {
+            id,
+            debit_account,
+            credit_account,
+            amount,
+            currency,
+            reference,
+            details,
+            min_available,
+            deadline,
+        }
     }
 }
 

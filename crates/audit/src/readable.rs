@@ -35,6 +35,8 @@ impl RegionNames<'_> {
             currency: transfer.currency.code().into(),
             reference: transfer.get_reference_text().map(str::to_owned),
             details: transfer.get_details().map(str::to_owned),
+            min_available: (transfer.get_min_available())
+                .map(|floor| transfer.currency.format_amount(floor).into()),
             deadline: transfer.deadline_ms.map(convert_time),
         })
     }

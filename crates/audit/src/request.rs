@@ -31,6 +31,10 @@ pub struct Content {
     #[serde(skip_serializing_if = "Option::is_none")]
     return_of: Option<Box<api::ReturnLink>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_available: Option<api::Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     deadline: Option<Timestamp>,
     /// The id of the credential that sent an administration command.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -88,6 +92,8 @@ pub fn describe_request(
                 reference: readable.reference,
                 iso20022: convert_payment(transfer.id, transfer.reference.as_deref()),
                 return_of: convert_return(transfer.reference.as_deref()),
+                details: readable.details,
+                min_available: readable.min_available,
                 deadline: readable.deadline,
                 ..Content::from_amount(transfer.currency, transfer.amount)
             };

@@ -49,6 +49,7 @@ pub fn build_request(layout: &AccountLayout, transfer: &Transfer) -> api::Transf
         currency: currency.code.as_str().into(),
         reference: None,
         details: None,
+        min_available: None,
         deadline: None,
     }
 }

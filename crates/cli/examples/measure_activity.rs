@@ -231,6 +231,7 @@ async fn build_local_transfer(client: &Client, account: &AccountId) -> Result<Tr
         currency: page.summary.currency,
         reference: None,
         details: None,
+        min_available: None,
         deadline: None,
     })
 }

@@ -19,6 +19,8 @@
 //!         amount: "125.50".into(),
 //!         currency: "EUR".into(),
 //!         reference: None,
+//!         details: None,
+//!         min_available: None,
 //!         deadline: None,
 //!     })
 //!     .await?;

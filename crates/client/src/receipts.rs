@@ -244,6 +244,11 @@ impl ProvenEvents<'_> {
                         )
                         && transfer.get_reference_text() == sent.reference.as_deref()
                         && transfer.get_details() == sent.details.as_deref()
+                        && transfer.get_min_available().map(Ok)
+                            == sent
+                                .min_available
+                                .as_ref()
+                                .map(|text| transfer.currency.parse_amount(text))
                         && transfer.deadline_ms
                             == sent.deadline.map(|time| time.as_millisecond() as u64)
                 });

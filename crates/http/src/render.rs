@@ -119,6 +119,7 @@ impl Renderer {
             details: content.details,
             iso20022: convert_payment(record.transfer.id, record.transfer.reference.as_deref()),
             return_of: convert_return(record.transfer.reference.as_deref()),
+            min_available: content.min_available,
             deadline: content.deadline,
             status,
             reason,
@@ -164,6 +165,8 @@ impl Renderer {
             currency: transfer.currency.code().into(),
             reference: transfer.get_reference_text().map(str::to_owned),
             details: transfer.get_details().map(str::to_owned),
+            min_available: (transfer.get_min_available())
+                .map(|floor| transfer.currency.format_amount(floor).into()),
             deadline: transfer.deadline_ms.map(convert_time),
         }
     }

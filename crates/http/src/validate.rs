@@ -8,9 +8,9 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use zledger_api::{self as api, ProblemCode, Uuid};
 use zledger_types::{
-    AccountId, AccountIdError, Amount, BankId, BulkIssuance, Currency, Genesis, MAX_BATCH_SIZE,
-    MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, Principal, Reference, RegionId, Request, SupplyChange,
-    Transfer, TransferDetails,
+    AccountId, AccountIdError, Amount, BalanceFloor, BankId, BulkIssuance, Currency, Genesis,
+    MAX_BATCH_SIZE, MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, Principal, Reference, RegionId,
+    Request, SupplyChange, Transfer, TransferDetails,
 };
 
 use crate::{
@@ -59,8 +59,12 @@ impl Validator {
             credit_account,
             amount: parse_amount(&document.amount, currency)?,
             currency,
-            reference: (document.reference.map(validate_reference).transpose()?)
-                .map(|text| Reference::from_text(document.id.into(), text).into()),
+            reference: build_reference(
+                document.id,
+                document.reference,
+                document.min_available,
+                currency,
+            )?,
             deadline_ms: document
                 .deadline
                 .map(|time| convert_timestamp("deadline", time))
@@ -179,6 +183,21 @@ pub(crate) fn parse_currency(text: &str) -> Result<Currency> {
 
 pub(crate) fn parse_amount(text: &str, currency: Currency) -> Result<Amount> {
     currency.parse_amount(text).map_err(|error| Error::for_invalid_field("amount", text, error))
+}
+
+fn build_reference(
+    id: Uuid,
+    text: Option<String>,
+    min_available: Option<api::Amount>,
+    currency: Currency,
+) -> Result<Option<Box<Reference>>> {
+    let text = text.map(validate_reference).transpose()?;
+    let Some(floor) = min_available else {
+        return Ok(text.map(|text| Reference::from_text(id.into(), text).into()));
+    };
+    let min_available = (currency.parse_amount(&floor))
+        .map_err(|error| Error::for_invalid_field("min_available", &*floor, error))?;
+    Ok(Some(Reference::Floor(BalanceFloor { min_available, text }.into()).into()))
 }
 
 pub(crate) fn validate_reference(text: String) -> Result<Box<str>> {

@@ -2,9 +2,9 @@
 
 use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
-    AccountAction, AccountId, AdminAction, AdminRequest, Amount, BankId, BulkIssuance, Currency,
-    MAX_CHANNEL_BATCH_SIZE, ProtocolVersion, RegionId, Request, StatusChange, SupplyChange,
-    Transfer, TransferDetails, TransferId,
+    AccountAction, AccountId, AdminAction, AdminRequest, Amount, BalanceFloor, BankId,
+    BulkIssuance, Currency, MAX_CHANNEL_BATCH_SIZE, ProtocolVersion, Reference, RegionId, Request,
+    StatusChange, SupplyChange, Transfer, TransferDetails, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -185,7 +185,7 @@ impl World {
         let destination = if is_remote { self.draw_other_region(source) } else { source };
         let debit_account = self.draw_account(source);
         let deadline_ms = START_UNIX_MS + self.now_us / 1000 + self.random.draw_uniform(0..=3000);
-        let transfer = Transfer {
+        let mut transfer = Transfer {
             id: TransferId(self.random.draw_bytes()),
             debit_account,
             credit_account: self.draw_account(destination),
@@ -194,9 +194,18 @@ impl World {
             reference: self.random.draw_bool(0.1).then(|| "invoice".into()),
             deadline_ms: self.random.draw_bool(0.1).then_some(deadline_ms),
         };
-        // An eighth have details. The id decides, so that this takes no random draw.
-        let [selector, length, ..] = transfer.id.0;
-        if selector % 8 > 0 || self.scenario.initial_version < ProtocolVersion::V4 {
+        if self.scenario.initial_version < ProtocolVersion::V4 {
+            return transfer;
+        }
+        // An eighth have a floor, and an eighth details. The id decides, without a random draw.
+        let [selector, length, floor_selector, exponent, ..] = transfer.id.0;
+        if floor_selector % 8 == 0 {
+            let min_available = Amount::new(1 << (exponent % 24)).expect("it is in range");
+            let text = transfer.get_reference_text().map(Into::into);
+            let floor = BalanceFloor { min_available, text };
+            transfer.reference = Some(Reference::Floor(floor.into()).into());
+        }
+        if selector % 8 > 0 {
             return transfer;
         }
         let (salt, text) = (transfer.id.0, "d".repeat(1 + 2 * usize::from(length)).into());

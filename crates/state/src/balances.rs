@@ -113,9 +113,7 @@ impl Balances {
         self.check_bank(transfer.debit_account)?;
         let payer = self.find_open(transfer.debit_account, transfer.currency)?;
         // Any later reason describes the payee's account, so a payer without funds must not get it.
-        if self.accounts.get(payer).available < transfer.amount.get()
-            && version >= ProtocolVersion::V2
-        {
+        if !self.has_funds(payer, transfer) && version >= ProtocolVersion::V2 {
             return Err(Reason::InsufficientFunds);
         }
         let payee =
@@ -134,6 +132,9 @@ impl Balances {
         // alone does not bound `held`.
         if self.totals.get(&transfer.currency).is_some_and(|sum| sum.held + amount > MAX_SUPPLY) {
             return Err(Reason::SupplyCapExceeded);
+        }
+        if !self.has_funds(payer, transfer) {
+            return Err(Reason::InsufficientFunds);
         }
         self.debit(payer, transfer.amount)?;
         self.accounts.modify(payer).held += amount;
@@ -203,6 +204,13 @@ impl Balances {
             row.available += amount;
             totals.available += amount;
         }
+    }
+
+    /// A rebuild ignores the floor: it repeats an accepted hold without the credits that were lost.
+    #[inline]
+    fn has_funds(&self, payer: RowIndex, transfer: &Transfer) -> bool {
+        let floor = transfer.get_min_available().filter(|_| !self.ignores_restrictions);
+        self.accounts.get(payer).available >= transfer.amount.get() + floor.map_or(0, Amount::get)
     }
 
     fn debit(&mut self, index: RowIndex, amount: Amount) -> Result<(), Reason> {

@@ -78,7 +78,7 @@ impl Request {
 
 /// Has no valid encoding.
 #[derive(Deserialize)]
-enum Excluded {}
+pub(crate) enum Excluded {}
 
 /// The first variants of [`Request`]. Decoding a `Request` instead would allow unbounded recursion.
 #[derive(Deserialize)]

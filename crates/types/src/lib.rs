@@ -128,7 +128,7 @@ pub use readmission::{
     Readmissions, RebuildStep, Shortfall, is_approval_majority, is_valid_justification,
 };
 pub use receipt::{Receipt, ReceiptError};
-pub use reference::{MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
+pub use reference::{BalanceFloor, MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
 pub use reference::{PaymentDetails, PaymentOrigin, PaymentSummary, PaymentType, Reference};
 pub use release_plan::{HoldLocation, PayerSum, ReleasePlan};
 pub use replica_proof::{Listing, ReplicaProof};

@@ -13,8 +13,9 @@ use std::fmt::Write;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use uuid::Uuid;
 
+use crate::attribution::Excluded;
 use crate::{
-    DetailedReference, Hash, MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, ProtocolVersion,
+    Amount, DetailedReference, Hash, MAX_DETAILS_BYTES, MAX_REFERENCE_BYTES, ProtocolVersion,
     ReturnDetails, TransferDetails, TransferId,
 };
 
@@ -38,6 +39,17 @@ pub enum Reference {
     Return(Box<ReturnDetails>),
     /// Any of the others, or none, with party and remittance data, from version 4.
     Detailed(Box<DetailedReference>),
+    /// The sender's text, or none, with a floor for the payer's balance, from version 4.
+    Floor(Box<BalanceFloor>),
+}
+
+/// The condition that a transfer leaves some money in the debited account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalanceFloor {
+    /// The least `available` that must remain.
+    pub min_available: Amount,
+    /// The sender's text, which is never read as a payment.
+    pub text: Option<Box<str>>,
 }
 
 /// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
@@ -127,7 +139,7 @@ impl Reference {
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Text(_) => ProtocolVersion::V1,
-            Self::Return(_) | Self::Detailed(_) => ProtocolVersion::V4,
+            Self::Return(_) | Self::Detailed(_) | Self::Floor(_) => ProtocolVersion::V4,
             Self::Payment(payment) if payment.payment_type == PaymentType::Return => {
                 ProtocolVersion::V4
             }
@@ -143,6 +155,7 @@ impl Reference {
             Self::Payment(payment) => Some(&payment.end_to_end_id),
             Self::Return(details) => details.content.text.as_deref(),
             Self::Detailed(detailed) => detailed.base.as_ref()?.get_text(),
+            Self::Floor(floor) => floor.text.as_deref(),
         }
     }
 
@@ -155,6 +168,7 @@ impl Reference {
         };
         match self {
             Self::Text(text) | Self::Literal(text) => text.len(),
+            Self::Floor(floor) => floor.text.as_deref().map_or(0, str::len),
             Self::Payment(payment) => count_id_bytes(payment),
             Self::Return(details) => {
                 let content = &details.content;
@@ -179,7 +193,7 @@ impl Reference {
         match self {
             Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
             Self::Payment(payment) => Some(Cow::Borrowed(payment)),
-            Self::Literal(_) | Self::Return(_) => None,
+            Self::Literal(_) | Self::Return(_) | Self::Floor(_) => None,
             Self::Detailed(detailed) => detailed.base.as_ref()?.get_payment(id),
         }
     }
@@ -262,7 +276,7 @@ impl PaymentDetails {
 
 /// The encoding of an optional reference. Its first two variants have the bytes of an `Option`.
 #[derive(Serialize, Deserialize)]
-enum Encoding<Text, Payment, Return, Base> {
+enum Encoding<Text, Payment, Return, Base, Floor> {
     None,
     Text(Text),
     Payment(Payment),
@@ -271,6 +285,7 @@ enum Encoding<Text, Payment, Return, Base> {
     Return(Return),
     WithDetails([u8; 16], Text, Base),
     WithDigest(Hash, Base),
+    Floor(Floor),
 }
 
 /// The variants that can follow details.
@@ -282,6 +297,9 @@ enum BaseEncoding {
     Literal(Box<str>),
     PaymentWithOrigin(Box<PaymentDetails>, PaymentOrigin),
     Return(Box<ReturnDetails>),
+    ExcludedDetails(Excluded),
+    ExcludedDigest(Excluded),
+    Floor(Box<BalanceFloor>),
 }
 
 struct BorrowedReference<'a>(Option<&'a Reference>);
@@ -297,6 +315,7 @@ impl Serialize for BorrowedReference<'_> {
             },
             Some(Reference::Literal(text)) => Encoding::Literal(&**text),
             Some(Reference::Return(details)) => Encoding::Return(details),
+            Some(Reference::Floor(floor)) => Encoding::Floor(floor),
             Some(Reference::Detailed(detailed)) => {
                 let base = Self(detailed.base.as_ref());
                 match &detailed.details {
@@ -323,6 +342,8 @@ impl BaseEncoding {
                 Reference::Payment(payment)
             }
             Self::Return(details) => Reference::Return(details),
+            Self::Floor(floor) => Reference::Floor(floor),
+            Self::ExcludedDetails(excluded) | Self::ExcludedDigest(excluded) => match excluded {},
         })
     }
 }
@@ -338,7 +359,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Box<Reference>>, D::Error> {
     use BaseEncoding as Base;
-    let (base, details) = match Encoding::<Box<str>, _, _, Base>::deserialize(deserializer)? {
+    let (base, details) = match Encoding::<Box<str>, _, _, Base, _>::deserialize(deserializer)? {
         Encoding::None => return Ok(None),
         Encoding::Text(text) => (Base::Text(text), None),
         Encoding::Payment(payment) => (Base::Payment(payment), None),
@@ -347,6 +368,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
             (Base::PaymentWithOrigin(payment, origin), None)
         }
         Encoding::Return(details) => (Base::Return(details), None),
+        Encoding::Floor(floor) => (Base::Floor(floor), None),
         Encoding::WithDetails(_, text, _) if !(1..=MAX_DETAILS_BYTES).contains(&text.len()) => {
             return Err(de::Error::invalid_length(text.len(), &"details of 1 to 4,096 bytes"));
         }

@@ -176,6 +176,13 @@ impl Transfer {
         self.deadline_ms.is_some_and(|deadline_ms| deadline_ms < unix_ms)
     }
 
+    /// Returns the least `available` that must remain in `debit_account`, if the sender set one.
+    #[inline]
+    pub fn get_min_available(&self) -> Option<Amount> {
+        let Reference::Floor(floor) = self.reference.as_ref()?.get_base()? else { return None };
+        Some(floor.min_available)
+    }
+
     /// Returns the text of `reference`.
     pub fn get_reference_text(&self) -> Option<&str> {
         self.reference.as_deref().and_then(Reference::get_text)
@@ -264,7 +271,7 @@ pub enum Outcome {
 /// The cause of a rejection or a refund.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Reason {
-    /// The debited account's `available` is below the amount.
+    /// The debited account's `available` is below the amount, plus any floor.
     InsufficientFunds,
     /// An account does not exist.
     AccountNotFound,

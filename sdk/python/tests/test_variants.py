@@ -14,8 +14,8 @@ EVENTS = {
     for vector in json.loads(VECTOR_PATH.read_bytes())
     if vector["type"] == "Event"
 }
-# No reply has a receipt for these events.
-EVENTS_WITHOUT_RECEIPTS = {"Control", "Refund", "Release", "Skip", "Cancel"}
+# No reply has a receipt for these events, or with concealed details.
+EVENTS_WITHOUT_RECEIPTS = {"Control", "Refund", "Release", "Skip", "Cancel", "WithDigest"}
 # The client has no method that sends these commands.
 UNSENT_COMMANDS = {
     *("SetLinkSettings", "LimitDrain", "ResumeDrain", "IssueCredential", "RevokeCredential"),

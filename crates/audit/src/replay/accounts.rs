@@ -36,7 +36,7 @@ pub struct Accounts {
     pub totals: BTreeMap<Currency, Totals>,
     /// Whether an account was written since the last signing point.
     pub is_changed: bool,
-    /// Set while a rebuild repeats an event, despite any freeze or suspension.
+    /// Set while a rebuild repeats an event, despite any freeze, suspension or floor.
     #[serde(skip)]
     pub ignores_restrictions: bool,
 }
@@ -156,6 +156,7 @@ impl Accounts {
             has_funds || rules.protocol_version < ProtocolVersion::V2,
             Reason::InsufficientFunds,
         )?;
+        self.check_floor(transfer)?;
         self.check_payee(transfer, time_ms, rules)?;
         self.subtract_available(transfer.debit_account, transfer.amount)?;
         self.add_available(transfer.credit_account, transfer.amount);
@@ -170,6 +171,7 @@ impl Accounts {
         self.check_bank(transfer.debit_account, rules)?;
         self.check_open(transfer.debit_account, transfer.currency)?;
         check_supply(self.get_totals(transfer.currency).held, transfer.amount)?;
+        self.check_floor(transfer)?;
         self.subtract_available(transfer.debit_account, transfer.amount)?;
         let (account, totals) = self.modify_account(transfer.debit_account);
         account.held += transfer.amount.get();
@@ -226,6 +228,13 @@ impl Accounts {
             Status::Closed => Err(Reason::AccountClosed),
             _ => require(account.currency == currency, Reason::CurrencyMismatch),
         }
+    }
+
+    fn check_floor(&self, transfer: &Transfer) -> Result<(), Reason> {
+        let Some(floor) = transfer.get_min_available() else { return Ok(()) };
+        let available = self.table[&transfer.debit_account].available;
+        let keeps_floor = available.saturating_sub(transfer.amount.get()) >= floor.get();
+        require(keeps_floor || self.ignores_restrictions, Reason::InsufficientFunds)
     }
 
     pub fn check_payee(

@@ -44,6 +44,7 @@ impl Operation {
             currency: CURRENCY.into(),
             reference: None,
             details: None,
+            min_available: None,
             deadline: None,
         };
         let status = match self {

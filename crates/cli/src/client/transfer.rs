@@ -81,6 +81,9 @@ struct SendArguments {
     /// Party and remittance data for the receiving bank, of at most 4,096 bytes
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     details: Option<String>,
+    /// Reject the transfer if less than this would remain available in the payer's account
+    #[arg(long, value_name = "AMOUNT")]
+    min_available: Option<Amount>,
     /// The RFC 3339 time after which the payee's region refuses the credit, and a hold that has not
     /// left the payer's region is refunded
     #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
@@ -162,6 +165,7 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
         id,
         reference,
         details,
+        min_available,
         deadline,
     } = arguments;
     let client = options.open_owner_session(&debit_account)?.client;
@@ -174,6 +178,7 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
         currency,
         reference,
         details,
+        min_available,
         deadline,
     };
     let outcome = client.send_transfer(&request).await.context(format!("transfer {id}"))?;
@@ -200,6 +205,7 @@ async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
         ("reference", transfer.reference.clone()),
         ("details", transfer.details.as_ref().map(|details| format!("{details:?}"))),
         ("return_of", transfer.return_of.as_ref().map(|link| link.original_id.to_string())),
+        ("min_available", transfer.min_available.as_ref().map(ToString::to_string)),
         ("deadline", transfer.deadline.map(|time| time.to_string())),
         ("time", transfer.time.map(|time| time.to_string())),
         ("position", Some(format_position(&transfer.position))),

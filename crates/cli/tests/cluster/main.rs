@@ -24,6 +24,7 @@ mod dev_command;
 mod double_rollback;
 mod drain_faults;
 mod failover;
+mod floors;
 mod holds;
 mod hot_account;
 mod idempotency;

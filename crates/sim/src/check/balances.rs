@@ -115,6 +115,7 @@ impl Balances {
         if version >= ProtocolVersion::V2 {
             self.check_funds(transfer.debit_account, transfer.amount)?;
         }
+        self.check_floor(transfer)?;
         self.check_creditable(transfer, time_ms)?;
         self.debit(transfer.debit_account, transfer.amount)?;
         self.credit(transfer, time_ms)
@@ -122,6 +123,7 @@ impl Balances {
 
     pub fn hold(&mut self, transfer: &Transfer) -> Result<(), Reason> {
         self.check_usable(transfer.debit_account, transfer.currency)?;
+        self.check_floor(transfer)?;
         self.debit(transfer.debit_account, transfer.amount)?;
         self.create_version(transfer.debit_account).held += transfer.amount.get();
         Ok(())
@@ -137,6 +139,14 @@ impl Balances {
         let account = self.create_version(transfer.debit_account);
         account.held -= transfer.amount.get();
         account.available += if is_refund { transfer.amount.get() } else { 0 };
+    }
+
+    /// A rebuild ignores floors, as it does freezes.
+    fn check_floor(&self, transfer: &Transfer) -> Result<(), Reason> {
+        let floor = transfer.get_min_available().filter(|_| !self.ignores_freezes);
+        let Some(floor) = floor else { return Ok(()) };
+        let sum = Amount::new(transfer.amount.get() + floor.get()).expect("amounts are small");
+        self.check_funds(transfer.debit_account, sum)
     }
 
     fn check_funds(&self, id: AccountId, amount: Amount) -> Result<(), Reason> {

@@ -29,6 +29,26 @@ fn rejected_transfer_names_its_cause_and_changes_nothing() {
 }
 
 #[test]
+fn floor_rejects_a_local_transfer_or_a_hold_that_would_leave_less() {
+    for (payee, held_amount) in [(create_id(A, 1), 0), (create_id(B, 0), 60)] {
+        let mut region = TestRegion::new(A, &[100, 0]);
+        let mut submit_transfer = |payee, amount, floor| {
+            let floor = BalanceFloor { min_available: Amount::new(floor).unwrap(), text: None };
+            let reference = Some(Reference::Floor(floor.into()).into());
+            let transfer = create_transfer(create_id(A, 0), payee, amount);
+            region.submit(Request::Transfer(Transfer { reference, ..transfer }))
+        };
+        let (rejection, max) = (Rejected(Reason::InsufficientFunds), Amount::MAX.get());
+        assert_eq!(submit_transfer(payee, 60, 41), rejection);
+        assert_eq!(submit_transfer(payee, max, max), rejection);
+        assert_eq!(submit_transfer(create_id(A, 404), 60, 41), rejection);
+        assert!(!matches!(submit_transfer(payee, 60, 40), Rejected(_)));
+        assert_eq!(submit_transfer(payee, 1, 40), rejection);
+        assert_eq!(region.get_balance(0), (40, held_amount));
+    }
+}
+
+#[test]
 fn payer_without_funds_learns_nothing_about_the_payee() {
     let mut region = TestRegion::new(A, &[0, 0, 0, 0]);
     let [payer, open, frozen, closed, dollars, unknown] =

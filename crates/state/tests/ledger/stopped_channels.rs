@@ -79,6 +79,21 @@ pub fn approve_readmission(a: &mut TestRegion) -> TestRegion {
 }
 
 #[test]
+fn rebuild_repeats_a_hold_despite_its_floor() {
+    let mut b = TestRegion::new(B, &[5]);
+    let floor = BalanceFloor { min_available: Amount::new(1).unwrap(), text: None };
+    let reference = Some(Reference::Floor(floor.into()).into());
+    let transfer = create_transfer(create_id(B, 0), create_id(A, 0), 5);
+    let hold = Request::Transfer(Transfer { reference, ..transfer });
+    assert_eq!(b.submit(hold.clone()), Outcome::Rejected(Reason::InsufficientFunds));
+    let (base, attestation) = (b.ledger.get_block_tree(), "stopped".to_owned());
+    let request = ReadmissionRequest { region: B, epoch: 1, base, attestation };
+    let begin = Control::Rebuild(RebuildStep::Begin(request, CredentialId([0; 32])));
+    assert_eq!(apply_command(&mut b, Command::Control(begin)), CommandResult::Applied);
+    assert_eq!(b.submit(hold), Outcome::Held { sequence: 0 });
+}
+
+#[test]
 fn verdict_ends_each_open_hold_once() {
     let mut a = close_channel();
     let command = Command::ApplyVerdict(B, u64::MAX);

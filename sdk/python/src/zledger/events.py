@@ -80,6 +80,11 @@ class Event:
         return any(not account.startswith(f"{region}:") for account in accounts)
 
 
+def _convert_amount(minor_units: int, decimal_count: int) -> Decimal:
+    # Unlike arithmetic, construction is exact in any decimal context.
+    return Decimal(f"{minor_units}E-{decimal_count}")
+
+
 class EventDecoder:
     """Reads events from `reader`."""
 
@@ -191,29 +196,38 @@ class EventDecoder:
             "id": self._read_id(),
             "debit_account": self._read_account(),
             "credit_account": self._read_account(),
-            **self._read_money(),
-            **self._read_reference(),
+            "amount": _convert_amount(self._read_minor_units(), (unit := self._read_currency())[1]),
+            "currency": unit[0],
+            **self._read_reference(decimal_count=unit[1]),
             "deadline": self._reader.read_optional(lambda: read_time(self._reader)),
         }
 
-    def _read_reference(self) -> Fields:
-        """Return the details, and the text of a reference: for a payment, its `EndToEndId`."""
-        reader = self._reader
-        bases: Sequence[tuple[int, Callable[[], str | None]]] = (
-            (1, lambda: None),
-            (1, reader.read_text),
-            (2, self._read_payment),
-            (2, reader.read_text),
-            (3, self._read_payment_with_origin),
-            (4, self._read_return),
-        )
-        details, base = None, reader.read_variant((*bases, None))
+    def _read_reference(self, decimal_count: int) -> Fields:
+        """Return the details, the floor, and the text: for a payment, its `EndToEndId`."""
+        reader, min_available = self._reader, None
+
+        def read_floor() -> str | None:
+            nonlocal min_available
+            min_available = _convert_amount(self._read_minor_units(), decimal_count)
+            return reader.read_optional(reader.read_text)
+
+        bases: dict[int, tuple[int, Callable[[], str | None]]] = {
+            0: (1, lambda: None),
+            1: (1, reader.read_text),
+            2: (2, self._read_payment),
+            3: (2, reader.read_text),
+            4: (3, self._read_payment_with_origin),
+            5: (4, self._read_return),
+            8: (4, read_floor),
+        }
+        details, base = None, reader.read_variant({**bases, 6: None})
         if base is None:
             reader.raise_version(4)
             details, base = reader.read_details(), reader.read_variant(bases)
         version, read_base = base
         reader.raise_version(version)
-        return {"reference": read_base(), "details": details}
+        text = read_base()
+        return {"reference": text, "details": details, "min_available": min_available}
 
     def _read_return(self) -> str | None:
         reader = self._reader
@@ -277,8 +291,7 @@ class EventDecoder:
 
     def _read_money(self) -> Fields:
         minor_units, (code, decimal_count) = self._read_minor_units(), self._read_currency()
-        # Unlike arithmetic, construction is exact in any decimal context.
-        return {"amount": Decimal(f"{minor_units}E-{decimal_count}"), "currency": code}
+        return {"amount": _convert_amount(minor_units, decimal_count), "currency": code}
 
     def _read_minor_units(self) -> int:
         if not 1 <= (minor_units := self._reader.read_integer()) <= MAX_MINOR_UNITS:

@@ -76,6 +76,8 @@ class TransferRequest(Request):
     reference: str | None = None
     details: str | None = None
     """Party and remittance data for the receiving bank, of at most 4,096 bytes."""
+    min_available: RequestAmount | None = None
+    """Rejects the transfer if less would remain available. The receiving bank can read it."""
     deadline: Deadline | None = None
     """The time after which the credit account's region refuses the credit, in milliseconds."""
 
@@ -195,6 +197,7 @@ class Transfer(Reply):
     """The sender's data. For an ISO 20022 payment, its message with only this transaction."""
     iso20022: Iso20022Payment | None = None
     return_of: ReturnLink | None = None
+    min_available: Amount | None = None
     deadline: AwareDatetime | None = None
     status: Status
     reason: str | None = None

@@ -68,6 +68,7 @@ mod tests {
             currency: "EUR".into(),
             reference: None,
             details: None,
+            min_available: None,
             deadline: None,
         };
         assert_eq!(

@@ -46,6 +46,7 @@ pub fn build_marker(lane: &PriorityClass, id: Uuid, note: &str) -> TransferReque
         currency: "EUR".into(),
         reference: Some(format!("{IMPORT_MARKER_PREFIX}{note}")),
         details: None,
+        min_available: None,
         deadline: Some(Timestamp::UNIX_EPOCH),
     }
 }

@@ -251,6 +251,7 @@ fn parse_content(
         currency: currency.code().into(),
         reference: (!reference.is_empty()).then(|| reference.to_owned()),
         details: None,
+        min_available: None,
         deadline: parse_cell("deadline", deadline, parse_deadline)?,
     })
 }

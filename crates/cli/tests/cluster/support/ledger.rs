@@ -32,6 +32,7 @@ pub fn build_transfer(debit_account: &str, credit_account: &str, amount: u64) ->
         currency: CURRENCY.into(),
         reference: None,
         details: None,
+        min_available: None,
         deadline: None,
     }
 }

@@ -135,6 +135,7 @@ pub fn build_transfer(debit_account: &str, credit_account: &str) -> api::Transfe
         currency: "EUR".into(),
         reference: None,
         details: None,
+        min_available: None,
         deadline: None,
     }
 }
