@@ -11,6 +11,8 @@ A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered n
 - [One outcome per key](admission.md)
 - [Cancellation and expiry](cancellation.md)
 - [Returns and later attempts](returns.md)
+- [Payment details](payment-details.md)
+- [Tables of a replay, open holds and floors](treasury-tools.md)
 - [Ledger time](ledger-time.md)
 - [SHA-256 on the Merkle hot path](merkle-hashing.md)
 - [Global checkpoints](global-checkpoints.md)
