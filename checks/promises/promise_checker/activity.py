@@ -26,6 +26,7 @@ class Entry(NamedTuple):
     currency: str = ""
     reference: str | None = None
     reason: str | None = None
+    details: str | None = None
 
     def get_balance_change(self) -> int:
         """Return the change of `available`."""
@@ -86,4 +87,5 @@ def _add_transfer(entry: Entry, transfer: Request) -> Entry:
         amount=transfer.amount,
         currency=transfer.currency,
         reference=transfer.reference,
+        details=transfer.details or transfer.document,
     )

@@ -20,6 +20,10 @@ OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
 DECISION_BATCH_TAG, TRANSFER_TAG = 26, 27
 MAX_BATCH_SIZE = 256
+REFERENCE_KINDS = (
+    *("none", "text", "payment", "literal", "origin"),
+    *("return", "details", "digest", "floor"),
+)
 # The reasons that follow those of version 1, in order, with their versions.
 REASON_VERSIONS = {
     "channel_stopped": 3,
@@ -110,6 +114,14 @@ class Request:
     items: tuple[tuple[str, int], ...] = ()
     is_by_operator: bool = False
     link: Link | None = field(default=None, compare=False)
+    details: str | None = None
+    # The details that the gateway derives from a payment, which no request states.
+    document: str | None = field(default=None, compare=False, repr=False)
+
+    def add_details(self, text: str | None) -> "Request":
+        """Return the transfer with `text` as its `document`, if it is one, or as its `details`."""
+        is_document = text is not None and f"<UETR>{self.id}</UETR>" in text
+        return replace(self, document=text) if is_document else replace(self, details=text)
 
 
 @dataclass(frozen=True)
@@ -460,16 +472,18 @@ class _Reader:
             amount=self.read_integer(),
             currency=self.read_currency(),
         )
-        kinds = ("none", "text", "payment", "literal", "origin", "return")
-        if (kind := self.read_variant((*kinds, "details", "digest", "floor"))) == "details":
+        if (kind := self.read_variant(REFERENCE_KINDS)) == "details":
             self.record_version(4)
             start, salt, text = self.offset - 1, self.read_bytes(16), self.read_string()
             self.replacements[start] = (self.offset, b"\7" + hash_leaf(salt + text.encode()))
-            if f"<UETR>{transfer.id}</UETR>" not in text:
-                self.reject_unsent_value(f"the details of {transfer.id} lack its UETR: {text!r}")
-            kind = self.read_variant(kinds)
-        if kind == "digest":
-            raise EvidenceError(f"the details of {transfer.id} are concealed")
+            transfer = transfer.add_details(text)
+            kind = self.read_variant(REFERENCE_KINDS)
+        elif kind == "digest":
+            self.record_version(4)
+            self.reject_unsent_value(f"the details of {transfer.id} are concealed")
+            _digest, kind = self.read_hash(), self.read_variant(REFERENCE_KINDS)
+        if kind in ("details", "digest"):
+            raise EvidenceError(f"the details of {transfer.id} are nested")
         if kind == "return":
             reference, link = self.read_link()
         elif kind == "floor":

@@ -258,7 +258,7 @@ def parse_time(text: str) -> int:
 
 def parse_transfer(body: Json) -> Request:
     """Return the content of a transfer in a request or a reply."""
-    return Request(
+    transfer = Request(
         "transfer",
         body["debit_account"],
         body["id"],
@@ -269,6 +269,7 @@ def parse_transfer(body: Json) -> Request:
         parse_time(body["deadline"]) if "deadline" in body else None,
         parse_amount(body["min_available"], body["currency"]) if "min_available" in body else 0,
     )
+    return transfer.add_details(body["details"]) if "details" in body else transfer
 
 
 def build_history(record: Record) -> History:

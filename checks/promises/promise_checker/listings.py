@@ -18,11 +18,13 @@ def draw_listing_call(client: Client, transfer: Json, generator: random.Random) 
     account = transfer[generator.choice(("debit_account", "credit_account"))]
     region, owner, bank = get_region(account), get_owner(account), account.split(":")[1]
     search = {"bank": bank, "reference": transfer.get("reference", "absent")}
+    holds = {"bank": bank, "holds": generator.choice(("incoming", "outgoing", "all"))}
     path, query, allowed_roles = generator.choice(
         [
             (TRANSFERS_PATH, {"bank": bank}, [owner]),
             (TRANSFERS_PATH, {"account": account}, [owner]),
             (TRANSFERS_PATH, search, [owner]),
+            (TRANSFERS_PATH, holds, [owner]),
             (ACCOUNTS_PATH, {"bank": bank}, [owner, "treasury"]),
             (TRAIL_PATH, {"kind": "account_status", "bank": bank}, [owner]),
             (TRAIL_PATH, {"kind": "supply"}, ["treasury"]),
@@ -32,7 +34,7 @@ def draw_listing_call(client: Client, transfer: Json, generator: random.Random) 
         start = datetime.now(UTC) - timedelta(seconds=generator.uniform(0, 3))
         for name, time in (("from", start), ("to", start + timedelta(seconds=2))):
             query[name] = time.isoformat(timespec="milliseconds")
-    query["limit"] = generator.choice(("3", "20"))
+    query["limit"] = "200" if query is holds else generator.choice(("3", "20"))
     allowed_roles += ["auditor", "operator"]
     roles = ["treasury", *(f"bank-{number}" for number in client.banks[region])]
     credential = generator.choice(allowed_roles if generator.random() < 0.8 else roles)
@@ -47,6 +49,7 @@ def list_complete_calls(client: Client) -> Iterator[Call]:
             # The record does not have the transfers that pad the log for the archive.
             if credential != "auditor" or "archive" not in client.record.options:
                 yield Call(credential, region, f"{TRANSFERS_PATH}?limit=1000")
+            yield Call(credential, region, f"{TRANSFERS_PATH}?holds=all&limit=1000")
             yield Call(credential, region, f"{ACCOUNTS_PATH}?limit=10")
             yield Call(credential, region, f"{TRAIL_PATH}?kind=account_status&limit=50")
         for kind in ("supply", "administration", "directory"):

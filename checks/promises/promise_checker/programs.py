@@ -69,7 +69,7 @@ def _list_arguments(call: Call, message: Path, report: Path) -> list[str]:
         return ["iso20022", "submit", str(message), f"--output={report}", region]
     if url.path == "/v1/transfers":
         values = [body[name] for name in ("debit_account", "credit_account", "amount", "currency")]
-        names = [name for name in ("id", "reference", "deadline", "min_available") if name in body]
+        names = sorted(body.keys() & {"id", "reference", "details", "deadline", "min_available"})
         options = [f"--{name.replace('_', '-')}={body[name]}" for name in names]
         return ["transfer", "send", *values, *options]
     *_, transfer_id, action = url.path.split("/")

@@ -37,6 +37,8 @@ MAX_IN_FLIGHT_PER_REGION = 300
 PROGRAM_FRACTION = 0.04  # Of the writes that the CLI and the SDK support.
 # In seconds from now. A paused ledger time has not reached some of the second range.
 DEADLINE_RANGES = ((-0.5, 3), (-4, -2))
+# In bytes. The last is the limit, and enough for the log and the outbox to compress the details.
+DETAILS_LENGTHS = (80, 1_000, 4_096)
 MAX_PAGE_COUNT = 4
 ANSWER_TIMEOUT_SECONDS = 60
 RECONCILE_TIMEOUT_SECONDS = 5
@@ -218,6 +220,14 @@ class Workload:
         self._transfers[get_region(debit_account)].append(transfer)
         return transfer
 
+    def _add_details(self, transfer: Json) -> Json:
+        """Sometimes add details to `transfer`, which its resends then have too."""
+        if self._client.is_latest_version_active and self._draw_chance(0.1):
+            text = f'{{"payer": "Müller <{transfer["id"]}>"}}\n'
+            length = self._random.choices(DETAILS_LENGTHS, (2, 1, 2))[0]
+            transfer["details"] = text + "x" * (length - len(text.encode()))
+        return transfer
+
     def _draw_earlier_transfer(self, region: str) -> Json:
         window_size = self._random.choice((3, 30, 300, 100_000))
         return self._random.choice(self._transfers[region][-window_size:])
@@ -241,7 +251,7 @@ class Workload:
             exchange = await self._send_call(replace(call, is_first_attempt=False))
 
     async def _send_transfer(self, region: str) -> None:
-        transfer = self._draw_transfer(self._draw_account(region))
+        transfer = self._add_details(self._draw_transfer(self._draw_account(region)))
         if self._client.is_latest_version_active and self._draw_chance(0.3):
             floor = 10 ** self._random.randint(0, 10)
             transfer["min_available"] = format_amount(floor, transfer["currency"])
@@ -253,10 +263,11 @@ class Workload:
         accounts = self._draw_bank_accounts(region)
         owner, items = get_owner(accounts[0]), []
         for _ in range(self._random.randint(1, 12)):
-            items.append(self._draw_transfer(self._random.choice(accounts)))
+            items.append(self._add_details(self._draw_transfer(self._random.choice(accounts))))
             earlier = self._draw_earlier_transfer(region)
             if get_owner(earlier["debit_account"]) == owner and self._draw_chance(0.4):
-                items.append(earlier | ({"reference": "batch"} if self._draw_chance(0.3) else {}))
+                name = "details" if "details" in earlier else "reference"
+                items.append(earlier | ({name: "batch"} if self._draw_chance(0.3) else {}))
         path = "/v1/transfers/batch" + self._random.choice(("", "?receipts=shared"))
         await self._send_with_retries(Call(owner, region, path, {"items": items}, "POST"))
 

@@ -68,6 +68,7 @@ def _parse_event(event: Json) -> Entry:
         currency,
         remove_summary(event.get("reference")),
         event.get("reason"),
+        event.get("details"),
     )
 
 

@@ -1,16 +1,20 @@
 """Listings, searches and the audit trail have exactly the items that their reader may see."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import zip_longest
+from operator import attrgetter
 from urllib.parse import urlsplit
 
 from promise_checker.formats import STATUS_CHANGES, ChainedEvent
 from promise_checker.history import (
     ADMIN_COMMAND_PATH,
     History,
+    Key,
     get_key,
+    get_owner,
     get_position,
     get_query,
     parse_time,
@@ -23,6 +27,7 @@ from promise_checker.record import Exchange, Json
 from .findings import Check, Findings
 from .reads import compute_floors
 
+ENDING_KINDS = ("release", "refund", "cancellation")
 LISTING_NAMES = (
     {"transfer": "transfers", "open": "accounts"}
     | dict.fromkeys(STATUS_CHANGES, "account_status")
@@ -58,7 +63,7 @@ def _index_events(history: History) -> defaultdict[tuple[str, str], list[Chained
     for region, chain in history.chains.items():
         for chained in chain.values():
             event, request = chained.event, chained.event.request
-            if event.kind in ("release", "refund", "cancellation"):
+            if event.kind in ENDING_KINDS:
                 continue
             if request.kind == "open":
                 if event.kind == "rejection" or request.account in opened:
@@ -106,13 +111,15 @@ def _describe_item(name: str, item: Json) -> tuple[object, ...]:
     return item["id"], position, time_ms, item.get("reason"), item["role"].partition("-")[0]
 
 
-def check_listings(history: History, _: Model, findings: Findings) -> None:
+def check_listings(history: History, model: Model, findings: Findings) -> None:
     """The pages have exactly the matching items, in order, up to every acknowledged write."""
     events, floors = _index_events(history), compute_floors(history)
     # An opening has no id, so the position of one with an unknown outcome is unknown.
     uncertain = {a.request.account for a in history.openings if a.may_have_effect and not a.result}
     for pages in list_page_series(history):
         first, query = pages[0], get_query(pages[0])
+        if "holds" in query:
+            continue
         name = query.get("kind") or urlsplit(first.path).path.rpartition("/")[2]
         items = [item for page in pages for item in page.reply["items"]]
         if first.is_final:
@@ -135,6 +142,60 @@ def check_listings(history: History, _: Model, findings: Findings) -> None:
     for exchange in _list_requests(history):
         if exchange.expected_status:
             findings.expect_true("other role", exchange.status not in (200, 404), exchange)
+    _check_open_holds(history, model, findings)
+
+
+def _check_open_holds(history: History, model: Model, findings: Findings) -> None:
+    """A listing of holds has, in order, each that stayed open, and none that had ended."""
+    floors, held_times = compute_floors(history), _compute_held_times(history)
+    holds: defaultdict[str, list[ChainedEvent]] = defaultdict(list)
+    endings = {}
+    for (source, _destination, _sequence), steps in model.channel_events.items():
+        holds[source] += [step for step in steps if step.event.kind == "hold"]
+        endings[source, steps[0].event.request] = min(
+            (step.position for step in steps if step.event.kind in ENDING_KINDS), default=None
+        )
+    for region_holds in holds.values():
+        region_holds.sort(key=attrgetter("position"))
+    for pages in list_page_series(history):
+        first, last = pages[0], pages[-1]
+        if "holds" not in get_query(first):
+            continue
+        items = [_describe_item("transfers", it) for page in pages for it in page.reply["items"]]
+        listed, expected = set(items), []
+        floor = floors[first.region].get_highest(first.start)[0]
+        for hold in _select_holds(holds[first.region], first):
+            item, transfer = _describe_event("transfers", hold), hold.event.request
+            ending = endings[first.region, transfer]
+            has_ended = ending is not None and ending <= floor
+            is_required = (
+                "next_cursor" not in last.reply
+                and hold.position <= floor
+                and held_times[get_key(transfer)] > last.end
+            )
+            if is_required or (item in listed and not has_ended):
+                expected.append(item)
+        differences = [pair for pair in zip_longest(items, expected) if pair[0] != pair[1]]
+        subject = "open holds" if expected else "no open hold"
+        findings.expect_true(subject, not differences, first, "(got, expected)", differences[:1])
+
+
+def _select_holds(holds: list[ChainedEvent], exchange: Exchange) -> Iterator[ChainedEvent]:
+    query = get_query(exchange)
+    for hold in _select_events(holds, exchange):
+        transfer = hold.event.request
+        account = transfer.credit_account if query["holds"] == "incoming" else transfer.account
+        if query["holds"] == "all" or get_owner(account) == f"bank-{query['bank']}":
+            yield hold
+
+
+def _compute_held_times(history: History) -> defaultdict[Key, float]:
+    """Return for each transfer the start of the last read in which its source still held it."""
+    times: defaultdict[Key, float] = defaultdict(lambda: -math.inf)
+    for exchange, key, result in history.transfer_reads:
+        if result and result["status"] == "held" and exchange.region == key.region:
+            times[key] = max(times[key], exchange.start)
+    return times
 
 
 def _check_commands(
