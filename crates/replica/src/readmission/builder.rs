@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use zledger_consensus::Entry;
+use zledger_consensus::{Entry, compute_rebuild_term};
 use zledger_state::{CommandResult, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
@@ -13,7 +13,6 @@ use zledger_types::{
 };
 
 use super::require;
-use crate::create_restore_entry;
 
 pub(super) struct BlockBuilder<'a, O> {
     pub ledger: &'a mut Ledger,
@@ -30,12 +29,11 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
         Self { ledger, outbox, time_ms: 0, reset_epoch: None, entries: Vec::new() }
     }
 
-    /// Returns the entries that follow `last`, the end of the backup. Different blocks get
-    /// different terms, so that no replica takes one rebuild for another.
+    /// Returns the entries that follow `last`, the end of the backup.
     pub fn into_entries(self, last: &Entry) -> Vec<Entry> {
         let root = self.ledger.get_block_tree().root;
-        let fingerprint = u32::from_le_bytes(*root.0.first_chunk().expect("a hash has 32 bytes"));
-        let term = create_restore_entry(last, fingerprint, Vec::new(), &[]).term;
+        let fingerprint = u64::from_le_bytes(*root.0.first_chunk().expect("a hash has 32 bytes"));
+        let term = compute_rebuild_term(last.term, fingerprint);
         self.entries.into_iter().map(|entry| Entry { term, ..entry }).collect()
     }
 

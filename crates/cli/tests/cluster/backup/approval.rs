@@ -10,6 +10,7 @@ use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region,
     write_unchecked_request,
 };
+use super::surviving_disks::{assert_leaderless, wait_until_reported};
 use super::{assert_refusal, back_up, format_region_restore};
 use crate::support::{TestCluster, build_transfer, wait_until};
 
@@ -154,15 +155,28 @@ async fn approve_lost_region(replica_count: u8) -> TestCluster {
 }
 
 #[tokio::test]
-async fn readmit_refuses_other_inputs_until_its_plan_is_deleted() {
-    let cluster = approve_lost_region(1).await;
-    cluster.run_json(READMIT).await;
+async fn hosts_with_different_rebuilds_name_the_conflict_and_elect_no_leader() {
+    let cluster = approve_lost_region(3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
     let readmit = format!("{READMIT} --receipts reply.json");
-    assert_refusal(&cluster, &readmit, "restore every host again").await;
-    fs::remove_file(cluster.get_directory().join("backup/rebuild-plan.json")).unwrap();
     cluster.run_json(&readmit).await;
+    for replica in &replicas[1..] {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    assert_refusal(&cluster, READMIT, "restore every host again").await;
+    fs::remove_file(cluster.get_directory().join("backup/rebuild-plan.json")).unwrap();
+    cluster.run_json(READMIT).await;
+    cluster.run_json(&format_region_restore(&replicas[0])).await;
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    wait_until_reported(&cluster, &replicas, "one result of `backup readmit`").await;
+    assert_leaderless(&cluster, &replicas).await;
+
+    cluster.kill_replicas(&replicas).await;
     restore_region(&cluster).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+    cluster.check_invariants().await;
 }
 
 #[tokio::test]
