@@ -5,11 +5,12 @@ use std::path::Path;
 use serde_json::{Value, json};
 use zledger_audit::{decode_evidence, verify_proof_document};
 use zledger_client::api::{
-    OpenAccountRequest, OutcomeStatus, SupplyRequest, TransferRequest, TreeName, Uuid,
+    OpenAccountRequest, OutcomeStatus, ReceiptMode, SupplyRequest, TransferRequest, TreeName, Uuid,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{BlockPage, RegionId, TransferProof};
+use zledger_types::{BlockPage, Event, EventProof, RegionId, TransferProof};
 
+use crate::proofs::wait_for_steps;
 use crate::support::{BINARY, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -169,4 +170,43 @@ async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
         "the proofs reveal the amount"
     );
     assert_eq!(read_sent_sum("auditor").await, u128::from(AMOUNT));
+}
+
+#[tokio::test]
+async fn drained_decisions_share_a_leaf_and_have_valid_evidence_before_and_after_a_restart() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let payees = (0..300).map(|index| if index % 7 == 0 { "fra:2:9" } else { "fra:2:1" });
+    let requests = Vec::from_iter(payees.map(|payee| build_transfer("sg:1:1", payee, 1)));
+    let client = cluster.get_client("bank-1");
+    client.send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    cluster.controller.heal(None, false).await.unwrap();
+    wait_for_steps(&cluster, "sg", &requests[299], 3).await;
+
+    for _ in 0..2 {
+        let mut replies = String::new();
+        for request in [&requests[70], &requests[71]] {
+            let number = wait_for_steps(&cluster, "fra", request, 3).await.checkpoint;
+            let document = client.get_proof("fra", request.id, None, Some(number)).await.unwrap();
+            let proof: TransferProof = decode_evidence(&document.proof).unwrap();
+            let has_batch_proof = |step: &EventProof| {
+                matches!(step.event, Event::Decision { batch_proof: Some(_), .. })
+            };
+            assert!(proof.steps.iter().any(has_batch_proof));
+            let reply = client.get_transfer("fra", request.id, None).await.unwrap();
+            replies += &format!("{}\n", json!(reply));
+        }
+        std::fs::write(cluster.controller.get_directory().join("replies"), replies).unwrap();
+        for command in [
+            "verify-receipt replies --trust-root trust-root.json",
+            "export --cluster cluster.json --output export",
+            "replay export --trust-root trust-root.json",
+        ] {
+            wait_for_audit(&cluster, command, |_| true).await;
+        }
+        cluster.restart_replicas(&cluster.topology.list_region_replicas("fra")).await;
+    }
+    cluster.check_invariants().await;
 }

@@ -125,7 +125,10 @@ impl Proposal {
                     && holds.transfers.len() >= min_weight
                     && PackedHolds::can_pack(&holds) =>
             {
-                Command::DeliverPackedHolds(source, PackedHolds::new(holds).into())
+                Command::DeliverPackedHolds(
+                    source,
+                    PackedHolds::new(holds).with_shared_leaf().into(),
+                )
             }
             Self::Command(command) => command,
         };
