@@ -15,24 +15,16 @@ impl MemoryTree {
     /// Builds the tree of `leaves`. Reuses their allocation, and allocates once per other level.
     /// A run of equal leaves takes at most three hashes per level.
     pub fn from_leaves(leaves: Vec<Hash>) -> Self {
-        Self::from_similar_tree(leaves, &Self::default())
-    }
-
-    /// Like [`Self::from_leaves`], but copies each node that has the same children in `similar`.
-    pub fn from_similar_tree(leaves: Vec<Hash>, similar: &Self) -> Self {
         let level_count = usize::BITS - leaves.len().leading_zeros();
         let mut levels = Vec::with_capacity(level_count as usize);
         let mut nodes = leaves;
         while !nodes.is_empty() {
-            let (pairs, level) = (nodes.as_chunks::<2>().0, levels.len());
-            let similar_pairs = similar.get_level(level).as_chunks::<2>().0;
-            let similar_parents = similar.get_level(level + 1);
+            let pairs = nodes.as_chunks::<2>().0;
             let mut parents = Vec::with_capacity(pairs.len());
             for (index, pair) in pairs.iter().enumerate() {
-                parents.push(match similar_pairs.get(index) {
-                    Some(similar_pair) if similar_pair == pair => similar_parents[index],
-                    _ if index > 0 && pairs[index - 1] == *pair => parents[index - 1],
-                    _ => hash_children(&pair[0], &pair[1]),
+                parents.push(match index > 0 && pairs[index - 1] == *pair {
+                    true => parents[index - 1],
+                    false => hash_children(&pair[0], &pair[1]),
                 });
             }
             levels.push(nodes);
@@ -43,11 +35,7 @@ impl MemoryTree {
 
     /// Returns the leaves.
     pub fn get_leaves(&self) -> &[Hash] {
-        self.get_level(0)
-    }
-
-    fn get_level(&self, level: usize) -> &[Hash] {
-        self.levels.get(level).map_or(&[], Vec::as_slice)
+        self.levels.first().map_or(&[], Vec::as_slice)
     }
 
     /// Appends `leaf`, at an amortized cost of one [`hash_children`] call.

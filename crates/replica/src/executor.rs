@@ -87,17 +87,9 @@ impl Executor {
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
         let has_stopped_writes = self.execute_implied_stop(entry)?;
-        let (execution, block) = match self.context.history.preparer.take_block(entry) {
-            Some(prepared) => {
-                (self.ledger.execute_prepared(&prepared, &mut self.outbox)?, prepared.into_block())
-            }
-            None => {
-                let block = decode_block(entry)?;
-                (self.ledger.execute(&block, &mut self.outbox)?, block)
-            }
-        };
+        let block = decode_block(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
-            execution;
+            self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
         self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
         let changes_settings = self.ledger.administration().changed_height == entry.index;

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use region::{A, B, TestRegion, create_genesis, create_id, create_transfer, get_euro};
 use rustix::time::{ClockId, clock_gettime};
 use zledger_merkle::hash_leaf;
-use zledger_state::{Ledger, Outbox, PreparedBlock, Snapshot};
+use zledger_state::{Ledger, Outbox, Snapshot};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Amount, Block, BulkIssuance, Command, HoldWindow, Request, Stream, TransferId,
@@ -119,20 +119,14 @@ fn add_plans(deliveries: &mut [Command], source: &TestRegion) {
     }
 }
 
-/// Executes every other block prepared. Prints the lower quartile of each step's times, which other
-/// processes disturb less than the mean.
+/// Prints the lower quartile of each step's times, which other processes disturb less than the mean.
 fn time_blocks(name: &str, region: &mut TestRegion, blocks: Vec<Block>) {
     let payloads = Vec::from_iter(blocks.iter().map(Block::encode));
     let mut samples = Samples::new();
     let TestRegion { ledger, outbox, .. } = region;
-    for (index, payload) in payloads.iter().enumerate() {
+    for payload in &payloads {
         let block = time_step(&mut samples, "decode", || Block::decode(payload).unwrap());
-        if index % 2 == 0 {
-            time_step(&mut samples, "execute", || ledger.execute(&block, outbox).unwrap());
-        } else {
-            let block = time_step(&mut samples, "prepare", || PreparedBlock::new(block));
-            time_step(&mut samples, "finish", || ledger.execute_prepared(&block, outbox).unwrap());
-        }
+        time_step(&mut samples, "execute", || ledger.execute(&block, outbox).unwrap());
     }
     for (step, mut durations) in samples {
         durations.sort_unstable();

@@ -19,7 +19,7 @@ use crate::balances::Balances;
 use crate::channel::Channel;
 use crate::cross_region::CrossRegionState;
 use crate::rules::{AdminContext, apply_command, execute_member_action, refine_rejection};
-use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox, PreparedBlock};
+use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
 
 /// The accounts of this many requests fit in the first-level cache.
 const PREFETCH_REQUEST_COUNT: usize = 128;
@@ -168,24 +168,6 @@ impl Ledger {
 
     /// Executes the next block. After an error from `outbox`, the state must be discarded.
     pub fn execute(&mut self, block: &Block, outbox: &mut impl Outbox) -> io::Result<Execution> {
-        self.execute_block(block, |results| results.build_tree(block), outbox)
-    }
-
-    /// Like [`Self::execute`], with less hashing.
-    pub fn execute_prepared(
-        &mut self,
-        prepared: &PreparedBlock,
-        outbox: &mut impl Outbox,
-    ) -> io::Result<Execution> {
-        self.execute_block(prepared.get_block(), |results| prepared.build_tree(results), outbox)
-    }
-
-    fn execute_block(
-        &mut self,
-        block: &Block,
-        build_tree: impl FnOnce(&BlockResults) -> MemoryTree,
-        outbox: &mut impl Outbox,
-    ) -> io::Result<Execution> {
         let height = self.height() + 1;
         self.chain.time_ms = self.chain.time_ms.max(block.time_ms);
         self.balances.accounts.begin_block(height);
@@ -202,7 +184,7 @@ impl Ledger {
         for command in &block.commands {
             results.commands.push(self.execute_command(command, outbox, &mut checkpoints)?);
         }
-        let tree = build_tree(&results);
+        let tree = results.build_tree(block);
         let header = BlockHeader {
             region: self.cross_region.region,
             height,

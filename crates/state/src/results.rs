@@ -4,13 +4,12 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{Hash, MemoryTree};
+use zledger_merkle::{Hash, MemoryTree, hash_leaf};
+use zledger_types::encoding::Format;
 use zledger_types::{
     Block, Command, Control, DecisionBatch, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch,
     Reason, Refusal, RegionId, Request, Transfer,
 };
-
-use crate::prepared::EventHasher;
 
 /// What execution adds to a [`Block`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,13 +123,19 @@ impl BlockResults {
     /// Returns the leaves of those events at `indexes` that `block` has.
     pub fn list_leaves(&self, block: &Block, indexes: Range<u32>) -> Vec<Hash> {
         let weight = block.commands.iter().map(Command::get_weight).sum::<usize>();
-        let mut hasher =
-            EventHasher::with_capacity(indexes.len().min(block.requests.len() + weight));
+        let mut leaves = Vec::with_capacity(indexes.len().min(block.requests.len() + weight));
+        let mut buffer = Vec::new();
         self.visit_parts(block, indexes, |part| match part {
-            Part::Event(event) => hasher.push_event(&event),
-            Part::Run(batch, _, offsets) => hasher.push_shared_leaf(&batch, offsets.len()),
+            Part::Event(event) => {
+                buffer.clear();
+                event.encode_into(&mut buffer);
+                leaves.push(hash_leaf(&buffer));
+            }
+            Part::Run(batch, _, offsets) => {
+                leaves.resize(leaves.len() + offsets.len(), batch.compute_hash());
+            }
         });
-        hasher.leaves
+        leaves
     }
 
     /// Returns those events at `indexes` that `block` has, in the form that evidence needs: each run
@@ -191,7 +196,7 @@ enum Part<'a> {
     Run(DecisionBatch, &'a HoldBatch, Range<u32>),
 }
 
-pub(crate) fn create_request_event(request: &Request, outcome: Outcome) -> Event<'_> {
+fn create_request_event(request: &Request, outcome: Outcome) -> Event<'_> {
     match (request, outcome) {
         (Request::Cancel(hold), Outcome::Settled) => create_cancellation(hold, Reason::Cancelled),
         _ => Event::Request { request: Cow::Borrowed(request), outcome },
@@ -202,7 +207,7 @@ fn create_cancellation(hold: &NumberedHold, reason: Reason) -> Event<'_> {
     Event::Cancellation { sequence: hold.sequence, transfer: Cow::Borrowed(&hold.transfer), reason }
 }
 
-pub(crate) fn visit_command_events<'a>(
+fn visit_command_events<'a>(
     pair: (&'a Command, &'a CommandResult),
     visit: &mut impl FnMut(Event<'a>),
 ) {

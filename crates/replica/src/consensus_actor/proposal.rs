@@ -84,11 +84,7 @@ impl ConsensusActor {
             let payload = encode_block(&block, deliveries);
             self.proposed_bytes = payload.len();
             self.distributor.record_entry(height, &payload, deliveries, now.monotonic_us);
-            let payload = payload.into();
-            if deliveries.iter().any(|delivery| delivery.prefetch_hash.is_some()) {
-                self.context.history.preparer.start_block(height, &payload, ports);
-            }
-            let index = self.consensus.propose(payload);
+            let index = self.consensus.propose(payload.into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
         }
         responses.into_iter().for_each(|response| self.send_response(response, ports));

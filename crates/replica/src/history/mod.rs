@@ -12,7 +12,6 @@ mod key_hasher;
 mod key_probe;
 mod outcomes;
 mod payments;
-mod preparer;
 mod reader;
 mod record_hashes;
 mod resolutions;
@@ -45,7 +44,6 @@ pub(crate) use self::files::{
 pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::key_hasher::KeyHasher;
 use self::payments::FoundingBanks;
-use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
@@ -77,7 +75,6 @@ pub(crate) struct History {
     /// Maps the keyed hash of a side and a request key to the position of its first event, and
     /// that of a secondary key to the position of each of its events.
     pub index: Index,
-    pub preparer: Preparer,
     index_hasher: KeyHasher,
     genesis: Arc<Genesis>,
     founding_banks: FoundingBanks,
@@ -111,7 +108,6 @@ impl History {
             files,
             index,
             index_hasher,
-            preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
             height: view.height.into(),

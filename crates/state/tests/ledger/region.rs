@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zledger_state::{Execution, Ledger, MemoryOutbox, PreparedBlock};
+use zledger_state::{Execution, Ledger, MemoryOutbox};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -69,13 +69,10 @@ impl TestRegion {
         region
     }
 
-    /// Also checks that a preparation leaves the tree unchanged, and that each event can be read
-    /// by its index.
+    /// Also checks that each event can be read by its index.
     pub fn execute(&mut self, block: Block) -> Execution {
         let block = Block { time_ms: self.time_ms, ..block };
-        let prepared = PreparedBlock::new(block.clone());
-        let execution = self.ledger.execute_prepared(&prepared, &mut self.outbox).unwrap();
-        assert_eq!(execution.tree, execution.results.build_tree(&block));
+        let execution = self.ledger.execute(&block, &mut self.outbox).unwrap();
         let mut event_count = 0;
         execution.results.visit_events(&block, |event| {
             assert_eq!(execution.results.get_event(&block, event_count), Some(event));
