@@ -34,6 +34,6 @@ pub use bank_report::BankReportDraft;
 pub use fingerprint::TreeHeads;
 pub use ledger::{Execution, Ledger, SigningPoint};
 pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
-pub use results::{BlockResults, CommandResult, ResolvedRun};
+pub use results::{BlockResults, CommandResult, EventGroup, ResolvedRun};
 pub use root::encode_installed_accounts;
 pub use snapshot::Snapshot;

@@ -76,14 +76,52 @@ impl CommandResult {
     }
 }
 
+/// Consecutive events of a block. A reader can process a drain's decisions without creating events.
+pub enum EventGroup<'a> {
+    /// Any event but a decision.
+    Single(Event<'a>),
+    /// The decisions on all holds of a channel batch, and the refusals among them.
+    Decisions(&'a HoldBatch, &'a [Refusal]),
+}
+
+impl<'a> EventGroup<'a> {
+    /// Calls `visit` with each event, in order.
+    #[inline]
+    pub fn visit_events(self, mut visit: impl FnMut(Event<'a>)) {
+        match self {
+            Self::Single(event) => visit(event),
+            Self::Decisions(holds, refusals) => visit_decisions(holds, refusals, &mut visit),
+        }
+    }
+}
+
 impl BlockResults {
     /// Calls `visit` with each event of `block`, in order.
     pub fn visit_events<'a>(&'a self, block: &'a Block, mut visit: impl FnMut(Event<'a>)) {
+        self.visit_event_groups(block, |_, group| group.visit_events(&mut visit));
+    }
+
+    /// Calls `visit` with each group of the events of `block`, in order, and its first event's index.
+    pub fn visit_event_groups<'a>(
+        &'a self,
+        block: &'a Block,
+        mut visit: impl FnMut(u32, EventGroup<'a>),
+    ) {
+        let mut index = 0;
+        let mut visit_group = |event_count: usize, group| {
+            visit(index, group);
+            index += event_count as u32;
+        };
         for (request, &outcome) in block.requests.iter().zip(&self.outcomes) {
-            visit(create_request_event(request, outcome));
+            visit_group(1, EventGroup::Single(create_request_event(request, outcome)));
         }
         for pair in block.commands.iter().zip(&self.commands) {
-            visit_command_events(pair, &mut visit);
+            match (pair.0.get_holds(), pair.1) {
+                (Some((_, holds)), CommandResult::Decided(refusals)) => {
+                    visit_group(holds.transfers.len(), EventGroup::Decisions(holds, refusals));
+                }
+                _ => visit_command_events(pair, &mut |it| visit_group(1, EventGroup::Single(it))),
+            }
         }
     }
 

@@ -29,11 +29,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zledger_consensus::LogSource;
+use zledger_state::EventGroup;
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedStateRoot, Checkpoint, Genesis, Hash, Position, ProtocolVersion, RequestKey,
+    CertifiedStateRoot, Checkpoint, Event, Genesis, Hash, Position, ProtocolVersion, RequestKey,
 };
 
 pub use self::block::decode_block;
@@ -228,6 +229,7 @@ impl History {
         cache.blocks.get(offset as usize).map(|(block, _)| block.clone())
     }
 
+    #[inline]
     fn hash_key(&self, side: Side, key: RequestKey) -> u64 {
         self.index_hasher.hash_key(side, key)
     }
@@ -239,16 +241,29 @@ impl History {
     /// Returns the pairs that the index has for `block`.
     pub fn list_pairs(&self, block: &ExecutedBlock) -> Vec<(u64, u64)> {
         let mut pairs = Vec::with_capacity(block.record.header.events.size as usize);
-        block.visit_events(|index, event| {
-            let position = pack_position(Position { height: block.height(), index });
-            if let Some((side, key)) = Side::get_key(&event) {
-                pairs.push((self.hash_key(side, key), position));
+        let pack_index = |index| pack_position(Position { height: block.height(), index });
+        let has_one_key = |transfer| !self.may_have_payment_keys(transfer);
+        block.record.results.visit_event_groups(&block.block, |mut index, group| match group {
+            EventGroup::Decisions(holds, _) if holds.transfers.iter().all(has_one_key) => {
+                pairs.extend(holds.transfers.iter().zip(index..).map(|(transfer, index)| {
+                    (self.hash_key(Side::Destination, transfer.get_key()), pack_index(index))
+                }));
             }
-            if event.get_transfer().is_some_and(|transfer| self.may_have_payment_keys(transfer)) {
-                pairs.extend(self.hash_payment_keys(&event).map(|hash| (hash, position)));
-            }
+            _ => group.visit_events(|event| {
+                self.append_pairs(&event, pack_index(index), &mut pairs);
+                index += 1;
+            }),
         });
         pairs
+    }
+
+    fn append_pairs(&self, event: &Event<'_>, position: u64, pairs: &mut Vec<(u64, u64)>) {
+        if let Some((side, key)) = Side::get_key(event) {
+            pairs.push((self.hash_key(side, key), position));
+        }
+        if event.get_transfer().is_some_and(|transfer| self.may_have_payment_keys(transfer)) {
+            pairs.extend(self.hash_payment_keys(event).map(|hash| (hash, position)));
+        }
     }
 
     fn append_resolutions(&self, block: &ExecutedBlock) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_state::EventGroup;
 use zledger_storage::{ArrayFile, Disk};
 use zledger_types::{Command, Event, Hash, Position, RegionId};
 
@@ -63,7 +64,8 @@ impl ExecutedBlock {
 
     fn list_all_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
         let mut resolutions = Vec::new();
-        self.visit_events(|index, event| {
+        self.record.results.visit_event_groups(&self.block, |index, group| {
+            let EventGroup::Single(event) = group else { return };
             let position = Position { height: self.height(), index };
             match event {
                 Event::Release { destination, first_sequence, count } => {
