@@ -131,11 +131,13 @@ impl BlockResults {
             return Some(create_request_event(&block.requests[index], *self.outcomes.get(index)?));
         };
         for pair in block.commands.iter().zip(&self.commands) {
-            if let (Some((_, channel_batch)), CommandResult::Decided(_)) =
-                (pair.0.get_holds(), pair.1)
-                && offset >= channel_batch.transfers.len()
+            if let (
+                Command::DeliverHolds(..) | Command::DeliverPackedHolds(..),
+                CommandResult::Decided(_),
+            ) = pair
+                && let Some(next_offset) = offset.checked_sub(pair.0.get_weight())
             {
-                offset -= channel_batch.transfers.len();
+                offset = next_offset;
                 continue;
             }
             let (mut event_count, mut found) = (0, None);
@@ -207,13 +209,14 @@ impl BlockResults {
             if let (Command::DeliverPackedHolds(_, packed), CommandResult::Decided(refusals)) = pair
                 && packed.has_shared_leaf()
             {
-                let (holds, first_index) = (packed.get_holds(), index);
-                index += holds.transfers.len() as u32;
+                let first_index = index;
+                index += packed.get_transfer_count() as u32;
                 let (start, end) = (indexes.start.max(first_index), indexes.end.min(index));
                 if start < end
                     && let Some(batch) = packed.create_decision_batch(first_index, refusals)
                 {
-                    visit(Part::Run(batch, holds, start - first_index..end - first_index));
+                    let offsets = start - first_index..end - first_index;
+                    visit(Part::Run(batch, packed.get_holds(), offsets));
                 }
                 continue;
             }

@@ -131,7 +131,7 @@ impl Command {
     pub fn get_weight(&self) -> usize {
         match self {
             Self::DeliverHolds(_, channel_batch) => channel_batch.transfers.len(),
-            Self::DeliverPackedHolds(_, packed) => packed.get_holds().transfers.len(),
+            Self::DeliverPackedHolds(_, packed) => packed.get_transfer_count(),
             Self::DeliverOutcomes(_, channel_batch)
             | Self::DeliverPlannedOutcomes(_, channel_batch, _)
             | Self::DeliverLateOutcomes(_, _, channel_batch)

@@ -13,6 +13,8 @@
 //! optional fields  a flag for each transfer, then the reference and deadline of each flagged one
 //! ```
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zledger_merkle::hash_leaf;
 
@@ -28,12 +30,23 @@ use crate::{
 };
 
 /// A [`HoldBatch`] with its column encoding.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct PackedHolds {
-    holds: HoldBatch,
+    /// Decoded from `columns` on demand after [`Self::free_decoded_holds`].
+    holds: OnceLock<HoldBatch>,
+    transfer_count: usize,
+    /// Always well-formed.
     columns: Box<[u8]>,
     transfer_root: Option<Hash>,
 }
+
+impl PartialEq for PackedHolds {
+    fn eq(&self, other: &Self) -> bool {
+        (self.transfer_root, &self.columns) == (other.transfer_root, &other.columns)
+    }
+}
+
+impl Eq for PackedHolds {}
 
 impl PackedHolds {
     /// Returns whether `holds` has 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers, and at most that many
@@ -50,18 +63,32 @@ impl PackedHolds {
     pub fn new(holds: HoldBatch) -> Self {
         let counts = (holds.transfers.len(), holds.time_changes.len());
         assert!(Self::can_pack(&holds), "`holds` has {counts:?} transfers and time changes");
-        Self { columns: write_columns(&holds).into(), holds, transfer_root: None }
+        Self::from_parts(write_columns(&holds).into(), holds, None)
+    }
+
+    fn from_parts(columns: Box<[u8]>, holds: HoldBatch, transfer_root: Option<Hash>) -> Self {
+        Self { transfer_count: holds.transfers.len(), holds: holds.into(), columns, transfer_root }
     }
 
     /// Makes the decisions share one leaf, which hashes each transfer. Other replicas execute the
     /// batch without verifying the resulting root.
     pub fn with_shared_leaf(self) -> Self {
-        Self { transfer_root: Some(compute_transfer_root(&self.holds.transfers)), ..self }
+        Self { transfer_root: Some(compute_transfer_root(&self.get_holds().transfers)), ..self }
     }
 
     /// Returns the batch.
     pub fn get_holds(&self) -> &HoldBatch {
-        &self.holds
+        self.holds.get_or_init(|| read_columns(&self.columns).expect("`columns` is well-formed"))
+    }
+
+    /// Returns the number of holds, without decoding them.
+    pub fn get_transfer_count(&self) -> usize {
+        self.transfer_count
+    }
+
+    /// Frees three quarters of the memory, until the next [`Self::get_holds`].
+    pub fn free_decoded_holds(&mut self) {
+        self.holds.take();
     }
 
     /// Returns whether the decisions share one leaf.
@@ -71,7 +98,8 @@ impl PackedHolds {
 
     /// Returns whether the root from the leader, if any, is that of the transfers.
     pub fn has_valid_root(&self) -> bool {
-        self.transfer_root.is_none_or(|root| root == compute_transfer_root(&self.holds.transfers))
+        self.transfer_root
+            .is_none_or(|root| root == compute_transfer_root(&self.get_holds().transfers))
     }
 
     /// Returns the shared leaf's content, if the decisions share one. The first of them is event
@@ -83,11 +111,8 @@ impl PackedHolds {
     ) -> Option<DecisionBatch> {
         Some(DecisionBatch {
             first_index,
-            first_sequence: self.holds.first_sequence,
-            transfers: TreeHead {
-                size: self.holds.transfers.len() as u64,
-                root: self.transfer_root?,
-            },
+            first_sequence: self.get_holds().first_sequence,
+            transfers: TreeHead { size: self.transfer_count as u64, root: self.transfer_root? },
             refusals: refusals.to_vec(),
             record_hash: hash_leaf(&self.columns),
         })
@@ -109,7 +134,7 @@ impl<'de> Deserialize<'de> for PackedHolds {
         let (transfer_root, HoldColumns(columns)) = Deserialize::deserialize(deserializer)?;
         let holds = read_columns(columns)
             .ok_or_else(|| de::Error::custom("the columns of the holds are malformed"))?;
-        Ok(Self { holds, columns: columns.into(), transfer_root })
+        Ok(Self::from_parts(columns.into(), holds, transfer_root))
     }
 }
 

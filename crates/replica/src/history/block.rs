@@ -90,6 +90,22 @@ impl ExecutedBlock {
         Ok(Self::new(block, record, None))
     }
 
+    /// Frees the decoded holds and the tree of a drain's block, which are rarely read again and can
+    /// be rebuilt. The next block then reuses that memory while it is still in the CPU cache.
+    pub fn free_drain_data(&mut self) {
+        let mut has_shared_leaves = false;
+        for command in &mut self.block.commands {
+            if let Command::DeliverPackedHolds(_, packed) = command {
+                has_shared_leaves |= packed.has_shared_leaf();
+                packed.free_decoded_holds();
+            }
+        }
+        // The receipts of requests need the tree.
+        if has_shared_leaves && self.block.requests.is_empty() {
+            self.tree.take();
+        }
+    }
+
     pub fn height(&self) -> u64 {
         self.record.header.height
     }

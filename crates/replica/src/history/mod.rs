@@ -161,7 +161,7 @@ impl History {
     /// above `durable_height` stay cached.
     pub fn append(
         &self,
-        block: ExecutedBlock,
+        mut block: ExecutedBlock,
         header_hash: Hash,
         checkpoints: &[Arc<Checkpoint>],
         new_view: Option<Arc<RegionView>>,
@@ -179,6 +179,7 @@ impl History {
         self.insert_keys(&block);
         self.append_resolutions(&block)?;
         self.append_received_outcomes(&block)?;
+        block.free_drain_data();
         let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));
