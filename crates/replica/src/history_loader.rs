@@ -29,6 +29,10 @@ const MIN_LOAD_BYTES: usize = 128 << 10;
 const MAX_LOAD_COUNT: usize = 9;
 /// The loads that [`HistoryLoader::read_ahead`] keeps ready.
 const READ_AHEAD_LOAD_COUNT: usize = 3;
+/// A reader of a backlog verifies this many records with one proof.
+const RUN_RECORD_COUNT: u64 = 8;
+/// Per file: one for each of the sender, the check of outcomes and the expiry.
+const MAX_RUN_COUNT: usize = 3;
 /// Per file. A proof has at most 128 nodes.
 const MAX_NODE_COUNT: usize = 1024;
 
@@ -72,6 +76,9 @@ struct FileLoads {
     /// By the index of the first record.
     records: Loads<u64, Vec<Bytes>>,
     nodes: Loads<NodeKey, Hash>,
+    /// The next index of each sequential reader, and the verified records from there on. The least
+    /// recently used comes first.
+    runs: VecDeque<(u64, std::vec::IntoIter<Bytes>)>,
 }
 
 impl FileLoads {
@@ -83,6 +90,23 @@ impl FileLoads {
                 .get(index.checked_sub(*first_index)? as usize..)
                 .filter(|record| !record.is_empty())
         })
+    }
+
+    /// Returns the record at `index`, if a run starts with it.
+    fn take_from_run(&mut self, index: u64) -> Option<Bytes> {
+        let position = self.runs.iter().position(|run| run.0 == index)?;
+        let (_, records) = self.runs.remove(position)?;
+        self.start_run(index, records)
+    }
+
+    /// Returns the first of `records`, which is at `index`, and keeps the others.
+    fn start_run(&mut self, index: u64, mut records: std::vec::IntoIter<Bytes>) -> Option<Bytes> {
+        let first = records.next();
+        if records.len() > 0 {
+            self.runs.push_back((index + 1, records));
+            self.runs.drain(..self.runs.len().saturating_sub(MAX_RUN_COUNT));
+        }
+        first
     }
 }
 
@@ -103,7 +127,7 @@ impl State {
         let position = self.files.iter().position(|loads| loads.tree == tree);
         let position = position.unwrap_or_else(|| {
             let (records, nodes) = (Loads(VecDeque::new()), Loads(VecDeque::new()));
-            self.files.push(FileLoads { tree, records, nodes });
+            self.files.push(FileLoads { tree, records, nodes, runs: VecDeque::new() });
             self.files.len() - 1
         });
         &mut self.files[position]
@@ -133,7 +157,19 @@ impl HistoryLoader {
         if let Some(record) = self.get_loaded_record(tree, index) {
             return Ok(record);
         }
-        let result = run_without_waiting(|| file.read_verified_record(index));
+        if let Some(record) = self.0.lock().get_loads(tree).take_from_run(index) {
+            return Ok(record);
+        }
+        let run = index..index + RUN_RECORD_COUNT;
+        let result = run_without_waiting(|| {
+            if matches!(tree, Tree::Stream(..)) && run.end <= file.records.len() {
+                let records = file.read_verified_range(run)?.into_iter();
+                let first = self.0.lock().get_loads(tree).start_run(index, records);
+                Ok(first.expect("`run` is not empty"))
+            } else {
+                file.read_verified_record(index)
+            }
+        });
         if is_would_block(&result) {
             let mut state = self.0.lock();
             state.get_loads(tree).records.take_error(&index)?;
