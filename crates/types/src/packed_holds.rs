@@ -20,14 +20,17 @@ use zledger_merkle::hash_leaf;
 
 use crate::encoding::append_encoding;
 use crate::encoding::columns::{
-    ByteString, Flags, read_accounts, read_count, read_integers, read_repeats, write_accounts,
-    write_integers, write_repeats,
+    ByteString, EMPTY_COLUMN, Flags, read_accounts, read_count, read_integers, read_repeats,
+    write_accounts, write_integers, write_repeats,
 };
 use crate::encoding::deliveries::{BorrowedOptionalFields, OptionalFields, read_value};
 use crate::{
-    Amount, Currency, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Refusal, TimeChange,
+    AccountId, Amount, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Refusal, TimeChange,
     Transfer, TransferId, TreeHead, compute_transfer_root,
 };
+
+/// What precedes the first time change.
+const START: TimeChange = TimeChange { index: 0, offset_ms: 0 };
 
 /// A [`HoldBatch`] with its column encoding.
 #[derive(Clone, Debug)]
@@ -145,12 +148,12 @@ fn write_columns(holds: &HoldBatch) -> Vec<u8> {
     append_encoding(&(first_sequence, time_ms, mask, transfers.len(), time_changes.len()), buffer);
     write_time_changes(time_changes, buffer);
     transfers.iter().for_each(|transfer| buffer.extend_from_slice(&transfer.id.0));
-    let payers = write_repeats(transfers.iter().map(|transfer| transfer.debit_account), buffer);
-    write_accounts(payers.iter().copied(), buffer);
-    let payees = write_repeats(transfers.iter().map(|transfer| transfer.credit_account), buffer);
-    write_accounts(payees.iter().copied(), buffer);
-    let currencies = write_repeats(transfers.iter().map(|it| u16::from(it.currency)), buffer);
-    write_integers(currencies.iter().map(|&number| number.into()), buffer);
+    let write_distinct =
+        |bits: &[u64], buffer: &mut _| write_accounts(bits.iter().copied(), buffer);
+    write_repeats(transfers.iter().map(|it| it.debit_account.to_bits()), buffer, write_distinct);
+    write_repeats(transfers.iter().map(|it| it.credit_account.to_bits()), buffer, write_distinct);
+    let currencies = transfers.iter().map(|transfer| u16::from(transfer.currency).into());
+    write_repeats(currencies, buffer, |it, buffer| write_integers(it.iter().copied(), buffer));
     write_integers(transfers.iter().map(|transfer| transfer.amount.get()), buffer);
     let has_optional_field = |it: &Transfer| it.reference.is_some() || it.deadline_ms.is_some();
     write_integers(transfers.iter().map(|transfer| has_optional_field(transfer).into()), buffer);
@@ -166,19 +169,21 @@ fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
     let (count, time_change_count) = (read_count(input)?, read_count(input)?);
     let time_changes = read_time_changes(time_change_count, input)?;
     let ids = input.split_off(..count * size_of::<TransferId>())?.as_chunks().0;
-    let payers = read_repeats(count, input, read_accounts)?;
-    let payees = read_repeats(count, input, read_accounts)?;
-    let currencies = read_repeats(count, input, read_currencies)?;
-    let (amounts, flags) = (read_integers(count, input)?, Flags::read(count, input)?);
+    let [mut payers, mut payees, mut currencies, mut amounts] = [EMPTY_COLUMN; 4];
+    read_repeats(count, input, &mut payers, read_accounts)?;
+    read_repeats(count, input, &mut payees, read_accounts)?;
+    read_repeats(count, input, &mut currencies, read_integers)?;
+    read_integers(count, input, &mut amounts)?;
+    let flags = Flags::read(count, input)?;
     let mut transfers = Vec::with_capacity(count);
     let fields = ids.iter().zip(&payers).zip(&payees).zip(&amounts).zip(&currencies);
-    for ((((&id, &debit_account), &credit_account), &amount), &currency) in fields {
+    for ((((&id, &payer), &payee), &amount), &currency) in fields {
         transfers.push(Transfer {
             id: TransferId(id),
-            debit_account,
-            credit_account,
+            debit_account: AccountId::from_bits(payer),
+            credit_account: AccountId::from_bits(payee),
             amount: Amount::new(amount)?,
-            currency,
+            currency: u16::try_from(currency).ok()?.try_into().ok()?,
             reference: None,
             // The undefined payload of `None` would be copied with the id through the stack,
             // where that load stalls.
@@ -195,15 +200,10 @@ fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
     (count > 0 && input.is_empty()).then_some(holds)
 }
 
-fn read_currencies(count: usize, input: &mut &[u8]) -> Option<Vec<Currency>> {
-    let numbers = read_integers(count, input)?.into_iter();
-    numbers.map(|number| u16::try_from(number).ok()?.try_into().ok()).collect()
-}
-
 /// A negative difference, which takes a time reset, wraps around and is an outlier of its column.
 fn write_time_changes(changes: &[TimeChange], buffer: &mut Vec<u8>) {
-    let predecessors = [TimeChange { index: 0, offset_ms: 0 }].iter().chain(changes);
-    let pairs = changes.iter().zip(predecessors);
+    let get_predecessor = |index: usize| index.checked_sub(1).map_or(START, |it| changes[it]);
+    let pairs = changes.iter().enumerate().map(|(index, new)| (new, get_predecessor(index)));
     write_integers(
         pairs.clone().map(|(new, old)| new.index.wrapping_sub(old.index).into()),
         buffer,
@@ -215,9 +215,11 @@ fn write_time_changes(changes: &[TimeChange], buffer: &mut Vec<u8>) {
 }
 
 fn read_time_changes(count: usize, input: &mut &[u8]) -> Option<Vec<TimeChange>> {
-    let differences = read_integers(count, input)?.into_iter().zip(read_integers(count, input)?);
-    let mut change = TimeChange { index: 0, offset_ms: 0 };
-    let add_difference = |(index, offset_ms): (u64, u64)| {
+    let [mut indexes, mut offsets_ms] = [EMPTY_COLUMN; 2];
+    read_integers(count, input, &mut indexes)?;
+    read_integers(count, input, &mut offsets_ms)?;
+    let (differences, mut change) = (indexes.iter().zip(&offsets_ms).take(count), START);
+    let add_difference = |(&index, &offset_ms): (&u64, &u64)| {
         change.index = change.index.wrapping_add(index as u8);
         change.offset_ms = change.offset_ms.wrapping_add_unsigned(offset_ms);
         change

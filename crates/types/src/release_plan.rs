@@ -9,7 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::encoding::append_encoding;
 use crate::encoding::columns::{
-    ByteString, read_accounts, read_count, read_integers, write_accounts, write_integers,
+    ByteString, EMPTY_COLUMN, read_accounts, read_count, read_integers, write_accounts,
+    write_integers,
 };
 use crate::{AccountId, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Transfer};
 
@@ -101,7 +102,7 @@ struct PayerColumns<'a>(&'a [u8]);
 fn serialize_sums<S: Serializer>(sums: &[PayerSum], serializer: S) -> Result<S::Ok, S::Error> {
     let mut buffer = Vec::with_capacity(12 * sums.len() + 32);
     append_encoding(&sums.len(), &mut buffer);
-    write_accounts(sums.iter().map(|sum| sum.payer), &mut buffer);
+    write_accounts(sums.iter().map(|sum| sum.payer.to_bits()), &mut buffer);
     write_integers(sums.iter().map(|sum| sum.count.into()), &mut buffer);
     write_integers(sums.iter().map(|sum| sum.amount), &mut buffer);
     ByteString(&buffer).serialize(serializer)
@@ -115,12 +116,16 @@ fn deserialize_sums<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pa
 fn read_sums(mut columns: &[u8]) -> Option<Vec<PayerSum>> {
     let input = &mut columns;
     let payer_count = read_count(input)?;
-    let payers = read_accounts(payer_count, input)?;
-    let (counts, amounts) =
-        (read_integers(payer_count, input)?, read_integers(payer_count, input)?);
-    let mut sums = Vec::with_capacity(payer_count);
-    for ((payer, count), amount) in payers.into_iter().zip(counts).zip(amounts) {
-        sums.push(PayerSum { payer, count: count.try_into().ok()?, amount });
-    }
+    let [mut payers, mut counts, mut amounts] = [EMPTY_COLUMN; 3];
+    read_accounts(payer_count, input, &mut payers)?;
+    read_integers(payer_count, input, &mut counts)?;
+    read_integers(payer_count, input, &mut amounts)?;
+    counts[..payer_count].iter().all(|&count| u32::try_from(count).is_ok()).then_some(())?;
+    let fields = payers[..payer_count].iter().zip(&counts).zip(&amounts);
+    let sums = Vec::from_iter(fields.map(|((&payer, &count), &amount)| PayerSum {
+        payer: AccountId::from_bits(payer),
+        count: count as u32,
+        amount,
+    }));
     input.is_empty().then_some(sums)
 }
