@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use zledger_types::view::{ClosureState, RegionView};
 use zledger_types::{
-    ChannelBatch, ChannelSummary, Currency, Flows, HoldWindow, OutcomeBatch, RegionId, ReleasePlan,
-    Stream, Tally,
+    ChannelBatch, ChannelSummary, Currency, CurrencyMap, Flows, HoldWindow, OutcomeBatch, RegionId,
+    ReleasePlan, Stream, Tally, Transfer,
 };
 
 use crate::GatewayStore;
@@ -99,9 +99,9 @@ impl StreamTotals {
         store: &impl GatewayStore,
     ) -> io::Result<()> {
         match channel_batch {
-            ChannelBatch::Holds(holds) => holds.transfers.iter().for_each(|transfer| {
-                self.tallies.entry(transfer.currency).or_default()[0].record(transfer.amount);
-            }),
+            ChannelBatch::Holds(holds) => {
+                record_transfers(&mut self.tallies, holds.transfers.iter().map(|it| (it, 0)));
+            }
             ChannelBatch::Outcomes(outcomes) => self.add_outcomes(outcomes, store)?,
         }
         Ok(())
@@ -130,9 +130,8 @@ impl StreamTotals {
         channel_batch: &OutcomeBatch,
         store: &impl GatewayStore,
     ) -> io::Result<()> {
-        let is_resolved =
-            |totals: &Self, sequence| totals.closure.is_resolved(sequence, totals.resolved_count);
-        let mut open = channel_batch.get_sequences().filter(|&it| !is_resolved(self, it));
+        let mut open = (channel_batch.get_sequences())
+            .filter(|&it| !self.closure.is_resolved(it, self.resolved_count));
         let Some(first_sequence) = open.next() else { return Ok(()) };
         let sequences = first_sequence..open.next_back().unwrap_or(first_sequence) + 1;
         self.load_holds(sequences.clone(), store)?;
@@ -140,13 +139,13 @@ impl StreamTotals {
         let refusals = channel_batch.refusals.iter();
         let refused = refusals.map(|it| channel_batch.first_sequence + u64::from(it.offset));
         let mut refused = refused.skip_while(|&it| it < first_sequence).peekable();
-        for (sequence, transfer) in sequences.clone().zip(self.holds.list_holds(sequences)) {
+        let holds = self.holds.list_holds(sequences.clone()).zip(sequences);
+        let open_holds = holds.filter_map(|(transfer, sequence)| {
             let is_refused = refused.next_if_eq(&sequence).is_some();
-            if !is_resolved(self, sequence) {
-                let tallies = self.tallies.entry(transfer.currency).or_default();
-                tallies[usize::from(is_refused)].record(transfer.amount);
-            }
-        }
+            let is_resolved = self.closure.is_resolved(sequence, self.resolved_count);
+            (!is_resolved).then_some((transfer, usize::from(is_refused)))
+        });
+        record_transfers(&mut self.tallies, open_holds);
         Ok(())
     }
 
@@ -154,6 +153,19 @@ impl StreamTotals {
         let read_channel_batch = |index| store.read_channel_batch(self.peer, Stream::Holds, index);
         self.holds.load_holds(sequences, read_channel_batch)
     }
+}
+
+/// Adds each of `transfers` to the tally of its currency that has the given index.
+fn record_transfers<'a>(
+    tallies: &mut BTreeMap<Currency, [Tally; 2]>,
+    transfers: impl Iterator<Item = (&'a Transfer, usize)>,
+) {
+    let mut sums = CurrencyMap::default();
+    for (&Transfer { currency, amount, .. }, index) in transfers {
+        let get_tallies = || tallies.get(&currency).copied().unwrap_or_default();
+        sums.get_or_insert_with(currency, get_tallies)[index].record(amount);
+    }
+    tallies.extend(sums.drain_entries());
 }
 
 /// Returns the tallies of the sender's `flows` that `stream` adds up to.

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_types::{
-    AccountAction, AccountId, AccountStatus, Amount, BankId, Currency, MAX_REGION_COUNT,
-    ProtocolVersion, Reason, Refusal, StatusChange, SupplyChange, Tally, Totals, Transfer,
+    AccountAction, AccountId, AccountStatus, Amount, BankId, Currency, CurrencyMap,
+    MAX_REGION_COUNT, ProtocolVersion, Reason, Refusal, StatusChange, SupplyChange, Tally, Totals,
+    Transfer,
 };
 
-use crate::accounts::{Accounts, CURRENCY_CODE_COUNT};
+use crate::accounts::Accounts;
 use crate::index::RowIndex;
 
 /// The most money of one currency that can exist. Twice this still fits in a `u64`.
@@ -151,19 +152,14 @@ impl Balances {
         get_refusal: impl Fn(u32) -> Option<Reason>,
     ) -> (Vec<Refusal>, Vec<CreditTallies>) {
         let payees = self.accounts.find_all(transfers.iter().map(|it| it.credit_account));
-        let (mut refusals, mut currencies) = (Vec::new(), Vec::new());
-        // One above each currency's index in `currencies`. A search would be mispredicted.
-        let mut numbers = [0_u16; CURRENCY_CODE_COUNT];
+        let (mut refusals, mut currencies) = (Vec::new(), CurrencyMap::default());
         for ((offset, transfer), payee) in (0..).zip(transfers).zip(payees) {
             let &Transfer { amount, currency, .. } = transfer;
-            let number = &mut numbers[usize::from(u16::from(currency))];
-            if *number == 0 {
+            let tallies = currencies.get_or_insert_with(currency, || {
                 let available = self.totals.get(&currency).map_or(0, |totals| totals.available);
                 let (credited, refused) = Default::default();
-                currencies.push(CreditTallies { currency, credited, refused, available });
-                *number = currencies.len() as u16;
-            }
-            let tallies = &mut currencies[usize::from(*number - 1)];
+                CreditTallies { currency, credited, refused, available }
+            });
             let payee =
                 get_refusal(offset).map_or_else(|| self.check_payee(payee, transfer, time_ms), Err);
             match payee {
@@ -180,6 +176,7 @@ impl Balances {
                 }
             }
         }
+        let currencies = Vec::from_iter(currencies.drain_entries().map(|(_, tallies)| tallies));
         for tallies in currencies.iter().filter(|tallies| tallies.credited.count > 0) {
             self.totals.entry(tallies.currency).or_default().available = tallies.available;
         }
@@ -214,6 +211,7 @@ impl Balances {
         Ok(())
     }
 
+    #[inline(always)]
     fn check_payee(
         &self,
         row: Option<RowIndex>,

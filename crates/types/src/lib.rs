@@ -110,7 +110,7 @@ pub use members::{
     EndorsedMemberSet, Endpoints, LATEST_HEIGHT, Member, MemberHistory, MemberSet, MemberSetError,
 };
 pub use membership::{Applicant, Enrollment, InvalidEndpoints, MemberChange, Membership};
-pub use money::{Amount, AmountError, Currency, Tally, UnknownCurrency};
+pub use money::{Amount, AmountError, Currency, CurrencyMap, Tally, UnknownCurrency};
 pub use note::sign_checkpoint_note;
 pub use packed_holds::PackedHolds;
 pub use payment_key::{

@@ -1,11 +1,14 @@
 //! Currencies, and amounts in integer minor units.
 
+mod currency_map;
 mod table;
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::currency_map::CurrencyMap;
 
 /// A currency of the published table, encoded as its ISO 4217 number.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

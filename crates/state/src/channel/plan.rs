@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::{
-    AccountId, BankId, Currency, HoldLocation, HoldWindow, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch,
-    PayerSum, ReleasePlan, Stream, Tally, Transfer,
+    AccountId, BankId, Currency, CurrencyMap, HoldLocation, HoldWindow, MAX_CHANNEL_BATCH_SIZE,
+    OutcomeBatch, PayerSum, ReleasePlan, Stream, Tally, Transfer,
 };
 
 use super::Channel;
+use crate::accounts::Accounts;
 use crate::balances::Balances;
 use crate::index::RowIndex;
 use crate::{CommandResult, Outbox};
@@ -142,9 +143,7 @@ impl Channel {
             .chain(plan.refused.iter().map(|transfer| transfer.debit_account));
         let rows: Vec<_> = accounts.find_all(payers).into_iter().collect::<Option<_>>()?;
         let (release_rows, refusal_rows) = rows.split_at(plan.releases.len());
-        let mut released = release_rows.iter().map(|&row| accounts.get(row)).zip(&plan.releases);
-        let releases = sum_by_bank(released.clone().map(|(row, sum)| (row.currency(), sum)));
-        released.all(|(row, sum)| row.held >= sum.amount).then_some(())?;
+        let releases = sum_releases(&plan.releases, release_rows, accounts)?;
 
         let (mut endings, mut skipped) = (releases.clone(), Vec::with_capacity(skips.len()));
         let mut remainders = BTreeMap::new();
@@ -178,20 +177,24 @@ fn find_released_amount(plan: &ReleasePlan, payer: AccountId) -> u64 {
     index.map_or(0, |index| plan.releases[index].amount)
 }
 
-/// The payers of one bank are adjacent, so only a change of bank or currency needs a lookup.
-fn sum_by_bank<'a>(sums: impl Iterator<Item = (Currency, &'a PayerSum)>) -> BankTallies {
-    let mut tallies = BankTallies::new();
-    let mut items = sums
-        .map(|(currency, sum)| {
-            let tally = Tally { count: sum.count.into(), amount: sum.amount.into() };
-            ((sum.payer.bank(), currency), tally)
-        })
-        .peekable();
-    while let Some((key, mut tally)) = items.next() {
-        while let Some((_, next)) = items.next_if(|next| next.0 == key) {
-            tally += next;
+/// Sums `releases`, whose payers are sorted and have `rows`. Returns `None` if one exceeds what its
+/// payer holds.
+fn sum_releases(
+    releases: &[PayerSum],
+    rows: &[RowIndex],
+    accounts: &Accounts,
+) -> Option<BankTallies> {
+    let (mut tallies, mut currencies) = (BankTallies::new(), CurrencyMap::default());
+    let mut rows = rows.iter();
+    for sums in releases.chunk_by(|first, next| first.payer.bank() == next.payer.bank()) {
+        for (sum, &row) in sums.iter().zip(&mut rows) {
+            let row = Some(accounts.get(row)).filter(|row| row.held >= sum.amount)?;
+            *currencies.get_or_insert_with(row.currency(), Tally::default) +=
+                Tally { count: sum.count.into(), amount: sum.amount.into() };
         }
-        *tallies.entry(key).or_default() += tally;
+        for (currency, tally) in currencies.drain_entries() {
+            *tallies.entry((sums[0].payer.bank(), currency)).or_default() += tally;
+        }
     }
-    tallies
+    Some(tallies)
 }
