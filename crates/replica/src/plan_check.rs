@@ -9,11 +9,10 @@
 //! nothing. See `journal/batch-drain.md`.
 
 use std::collections::VecDeque;
-use std::hash::Hasher;
+use std::hash::{BuildHasher, Hasher};
 use std::io;
 
 use parking_lot::Mutex;
-use siphasher::sip::SipHasher13;
 use zledger_state::{BlockResults, CommandResult, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
@@ -117,7 +116,7 @@ impl PlanChecker {
 /// It detects a fault, and need not resist a leader, which could forge any request instead.
 fn compute_digest(plan: &ReleasePlan) -> u64 {
     let ReleasePlan { releases, refused, next_hold } = plan;
-    let mut hasher = SipHasher13::new();
+    let mut hasher = foldhash::quality::FixedState::default().build_hasher();
     for sum in releases {
         [sum.payer.to_bits(), sum.count.into(), sum.amount]
             .into_iter()

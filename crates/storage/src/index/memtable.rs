@@ -7,6 +7,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
 use super::{Pair, mix_key, scale_to_range};
 
+/// The bucket heads that an insert loads ahead.
+const LOAD_COUNT: usize = 128;
+
 pub(super) struct Memtable {
     /// The link to the newest slot of each bucket. A link is a slot index plus 1, or 0 for none.
     heads: Box<[AtomicU32]>,
@@ -39,12 +42,17 @@ impl Memtable {
     /// The caller serializes inserts and has checked [`has_room`](Self::has_room).
     pub fn insert_pairs(&self, pairs: &[Pair]) {
         let length = self.length.load(Ordering::Acquire);
-        for (&(key, value), index) in pairs.iter().zip(length..) {
-            let (slot, head) = (&self.slots[index], self.get_head(key));
-            slot.key.store(key, Ordering::Relaxed);
-            slot.value.store(value, Ordering::Relaxed);
-            slot.next_link.store(head.load(Ordering::Relaxed), Ordering::Relaxed);
-            head.store(index as u32 + 1, Ordering::Release);
+        for (pairs, first_index) in pairs.chunks(LOAD_COUNT).zip((length..).step_by(LOAD_COUNT)) {
+            // Without stores between them, the cache misses of these loads overlap.
+            let heads = pairs.iter().map(|pair| self.get_head(pair.0).load(Ordering::Relaxed));
+            std::hint::black_box(heads.fold(0, |union, link| union | link));
+            for (&(key, value), index) in pairs.iter().zip(first_index..) {
+                let (slot, head) = (&self.slots[index], self.get_head(key));
+                slot.key.store(key, Ordering::Relaxed);
+                slot.value.store(value, Ordering::Relaxed);
+                slot.next_link.store(head.load(Ordering::Relaxed), Ordering::Relaxed);
+                head.store(index as u32 + 1, Ordering::Release);
+            }
         }
         self.length.store(length + pairs.len(), Ordering::Release);
     }
