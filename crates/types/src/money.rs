@@ -75,6 +75,7 @@ impl From<Currency> for u16 {
 impl TryFrom<u16> for Currency {
     type Error = UnknownCurrency;
 
+    #[inline]
     fn try_from(numeric_code: u16) -> Result<Self, UnknownCurrency> {
         table::find_row(numeric_code).map(|_| Self(numeric_code)).ok_or(UnknownCurrency)
     }

@@ -1,21 +1,19 @@
 //! A map by currency for the loops over a batch's transfers.
 
 use super::Currency;
-
-/// ISO 4217 numbers have three digits.
-const NUMBER_COUNT: usize = 1000;
+use super::table::NUMBER_LIMIT;
 
 /// Keeps its entries in the order of insertion. A lookup has no search, whose branches would be
 /// mispredicted for mixed currencies.
 pub struct CurrencyMap<T> {
     /// By ISO 4217 number: one above the index in `entries`, or 0.
-    links: [u16; NUMBER_COUNT],
+    links: [u16; NUMBER_LIMIT],
     entries: Vec<(Currency, T)>,
 }
 
 impl<T> Default for CurrencyMap<T> {
     fn default() -> Self {
-        Self { links: [0; NUMBER_COUNT], entries: Vec::new() }
+        Self { links: [0; NUMBER_LIMIT], entries: Vec::new() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 const TEXT: &str = include_str!("../../../../docs/currencies.csv");
 /// ISO 4217 numbers have three digits.
-const NUMBER_LIMIT: usize = 1000;
+pub(super) const NUMBER_LIMIT: usize = 1000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Row {
@@ -38,6 +38,7 @@ fn parse_line(line: &'static str) -> Option<(u16, Row)> {
     Some((number.parse().ok()?, Row { code, decimal_count: decimal_count.parse().ok()? }))
 }
 
+#[inline]
 pub(super) fn find_row(number: u16) -> Option<Row> {
     *TABLE.rows_by_number.get(usize::from(number))?
 }
