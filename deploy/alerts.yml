@@ -404,7 +404,7 @@ groups:
 
       - alert: ZledgerTamperAlarm
         expr: >-
-          max by (region, subject, kind) (zledger_alarm{kind=~"fork|rollback|invalid_head"}) > 0 or max by (region, replica, subject, kind) (zledger_alarm{kind!~"fork|rollback|invalid_head"}) > 0
+          max by (region, subject, kind) (zledger_alarm{kind=~"fork|rollback|invalid_head|lost"}) > 0 or max by (region, replica, subject, kind) (zledger_alarm{kind!~"fork|rollback|invalid_head|lost"}) > 0
         for: 0s
         labels: { severity: page }
         annotations:

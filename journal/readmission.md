@@ -125,7 +125,7 @@ global consensus. The model of the first design is in the history of the same fi
 
 - The plan refuses a backup that lacks a member set of R which a peer has, or whose channels contradict a peer's.
   A rolled-back region needs a backup from before its rollback. A fork that no peer has recorded below the base passes.
-- An approval is refused after [diverged checkpoints](fork-detection.md), and cannot be withdrawn.
+- An approval is refused after [diverged checkpoints](fork-detection.md).
 - A peer reopens on its own record. That all have one is checked by the plan, and not by the peer.
 - An operator's credential is valid in every region that has not revoked it, so the ledger does not know whose operator approves.
 - The evidence comes from single replicas over TLS. Certified heads confirm its counts and amounts, but not its
@@ -160,9 +160,61 @@ chain, both closures and verdicts to the model, with cancellations, and finds th
 The last row solves a problem that the model has no checkpoints to show. An approval clears the alarm, but the approver has ended holds that the
 lost region's old head has not decided. No cut was valid until the rebuild, and the third region refused the approver's heads.
 
-For a recovery that starts from any host's log, the plan needs only a ledger at the base and each peer's evidence. It stays refused where a peer is
-stopped too. Holds then end by a verdict.
+For a recovery that starts from any host's log, the plan needs only a ledger at the base and each peer's evidence.
 
 A parcel's leaf covers the time of each hold, so the plan repeats each run of equal times in a block of its own. Where a time decreases, a lost
 block had a time reset, and `RebuildStep::ResetTime` repeats it. An alarm records an empty list of debited banks in place of the stopped region's
 answer. The first head of the new epoch removes it, not the approval, which would have made the peers' ISO 20022 payments wait during the rebuild.
+
+## Refusals after the approval, and a repeated plan
+
+**A refusal after the approval.** A backup from before a member change passed the request and the approval, and only `readmit` refused it. The
+approval had retired the old epoch, so a restore with a rollback raised no alarm in the peers, and their holds took no verdict. The request now
+compares the member sets, the peers' epochs, the recorded heads at the backup's heights and the backup's own closure state. For the heads, a peer
+serves `EvidenceQuery::Blocks` without an approval. `readmit` still makes every comparison, because the records can grow until the approval.
+
+**A repeated plan.** Two runs of `readmit` gave different blocks, and a region whose hosts had both committed nothing. `rebuild-plan.json` now
+records the inputs, and a repetition reuses the blocks, so only the restore's own entry differs, as after a repeated `backup check`. Other inputs
+are refused. Letting a leader replace a whole rebuild was not tried: it changes the rules that protect committed entries from a restore.
+
+The first version of these tests moved two assertions from `readmit` to the request, which left `readmit`'s own comparisons untested. They now
+write a request by hand too, and assert both refusals.
+
+## A declared loss
+
+Earlier checks only narrowed the case: a backup can be destroyed after the approval, and a region without any backup never got an alarm either.
+Both left holds open for good, because a verdict needs an alarm.
+
+| Option | Verdict |
+|---|---|
+| Accept a verdict on a closed channel | Unsound. `readmit` may have read the evidence already, and its epoch credits the refunded hold. The model's variant `NoRetirement` finds it |
+| The verdict itself retires the epoch | A third region without open holds has no verdict to give, yet must stop the region before it accepts the source's heads. It also misses the region without a backup |
+| Withdraw the approval, and return to the old epoch | The peer has dropped its recorded head, and the new epoch may run |
+| **`DeclareLoss` records an alarm of the kind `lost`** | Chosen. Verdicts, checkpoints and the next readmission already handle an alarm, and a higher epoch resolves it |
+
+No region adopts the declaration, since it has no evidence. A verdict already waits until all other regions have stopped the destination, so
+one region that has reopened the channel blocks it. A retired epoch is above every known head, and so would never notice by itself: in the first
+design it started, and its payees could spend refunded credits. Each declaring region therefore sends it a signed `LossDeclaration`, and it stops
+once all regions without an alarm have. One region's word must not stop another's local writes.
+
+## Two regions that are lost together
+
+| Option | Verdict |
+|---|---|
+| Plan both rebuilds from both backups | Each needs certified heads of the other that cover its deliveries, and a backup cannot sign |
+| Cut both backups to a common checkpoint | It loses more, in an outage hours |
+| **Rebuild one without the other, and keep their channels stopped** | Chosen. The first is then an ordinary peer of the second |
+
+The second backup must have consumed nothing that the first has lost. One of the two orders always satisfies that: if each had recorded a head above
+the other's end, each would have been taken after the other. The same holds for a checkpoint that only the two had committed.
+
+The first rebuild cancels its holds outside the tree and declares the loss. The second approves the readmissions that its backup lacks, which also
+lifts the old refusal of such a backup. A lost head of the second proves no credit, because its tallies can include holds that the first has lost.
+With three regions, one survivor is no majority of the others. The ledger lets it approve, and the auditor excuses the loss only once the second
+rebuild has added its approval. Checkpoints in between are valid if the approving heads have stopped every other region.
+
+| Fault | Found by |
+|---|---|
+| `Complete` and `DecideHolds` wrote to the last record, which was now the other region's approval. The auditor's rules had the same assumption | The watcher, on real processes |
+| The auditor rejected every checkpoint between the two rebuilds. The wrong guess was that the restored region's abstention allows none | The same |
+| A rebuild recorded a peer's member set that was above its certified head. The new epoch sent it to that peer, whose gateway was 1.2 s behind its executor, and raised a rollback alarm about itself. This needed only one lost region | Seed 13200098 with `--size 3x1 --lose-regions true` |

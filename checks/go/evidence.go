@@ -12,7 +12,7 @@ const maxParcelSize = 256
 
 var (
 	errNoFault = errors.New("the evidence proves no fault")
-	kindNames  = []string{"fork", "rollback", "invalid_head"}
+	kindNames  = []string{"fork", "rollback", "invalid_head", "lost"}
 )
 
 // commitment is what a verified witness commits to. The arrays are indexed by auditTree.

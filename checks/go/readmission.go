@@ -104,3 +104,11 @@ func (h head) getEpochOf(subject region) (epoch uint32) {
 	}
 	return epoch
 }
+
+// getVersion returns 4 for the kind "lost".
+func (k alarmKind) getVersion() byte {
+	if k == 3 {
+		return 4
+	}
+	return formatVersion
+}

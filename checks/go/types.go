@@ -214,6 +214,12 @@ type adminAction struct {
 	ClearShortfalls    *shortfallClearance `version:"4"`
 	DecideHolds        *channelVerdict     `version:"4"`
 	SetRecoveryQuorum  *recoveryQuorum     `version:"4"`
+	DeclareLoss        *lossDeclaration    `version:"4"`
+}
+
+type lossDeclaration struct {
+	Region        region
+	Justification string
 }
 
 type recoveryQuorum struct {
@@ -684,7 +690,7 @@ func (r reason) isInRange() bool    { return r <= reasonExceedsOriginal }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
-func (k alarmKind) isInRange() bool { return k <= 2 }
+func (k alarmKind) isInRange() bool { return k <= 3 }
 
 func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
 

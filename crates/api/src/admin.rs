@@ -140,7 +140,7 @@ pub enum AdminAction {
     /// Brings the region's ledger time, and the checkpoints' time, back to what the clocks show.
     /// It ends the region's drain limits.
     ResetTime {},
-    /// Makes a region with a `rollback` or `fork` alarm about itself accept local writes again,
+    /// Makes a region with a `rollback`, `fork` or `lost` alarm about itself accept local writes again,
     /// although money whose debit it has lost can then be spent twice. Its channels stay stopped.
     ResumeLocalWrites {},
     /// Approves another region's new epoch. This region then accepts nothing more from that one's
@@ -157,6 +157,14 @@ pub enum AdminAction {
     /// Records how the open holds of a channel that an alarm has stopped end. The destination's
     /// evidence takes precedence, and a later verdict replaces this one for the holds still open.
     DecideHolds(crate::ChannelVerdict),
+    /// Stops the channels with a silent region by the alarm `lost`, so that `decide_holds` can end
+    /// their holds. It also withdraws an approved readmission. Only a new one resolves the alarm.
+    DeclareLoss {
+        /// The lost region.
+        region: RegionName,
+        /// The reason, in up to 1,024 bytes.
+        justification: String,
+    },
     /// Raises the region's protocol version for good. It is refused unless every replica of every
     /// region that no alarm has stopped is reachable and supports the version.
     ActivateProtocolVersion {

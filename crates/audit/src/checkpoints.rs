@@ -8,7 +8,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{Alarm, AlarmKind, CertifiedHead, Checkpoint, CutError, Genesis, RegionId};
 
-use crate::incident::{find_unapproved_epoch, list_epoch_records};
+use crate::incident::{is_approved_by_survivors, list_epoch_records, list_unapproved_epochs};
 use crate::readable::get_region_name;
 use crate::{Evidence, Finding, FindingKind};
 
@@ -74,7 +74,9 @@ impl CheckpointChain {
         // A rebuild records the heads that approve it, so a consistent cut has them too.
         let epochs =
             checkpoint.cut.iter().flat_map(|certified| list_epoch_records(&certified.head));
-        if let Some(start) = find_unapproved_epoch(genesis, &Vec::from_iter(epochs)) {
+        if let Some(start) = list_unapproved_epochs(genesis, &Vec::from_iter(epochs))
+            .find(|start| !is_approved_by_survivors(genesis, &checkpoint.cut, start))
+        {
             let cause = format!("has its epoch {}, which no majority has approved", start.epoch);
             return Err(reject(start.region, cause));
         }

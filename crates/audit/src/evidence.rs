@@ -177,6 +177,7 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
         AlarmKind::Fork => FindingKind::Fork,
         AlarmKind::Rollback => FindingKind::Rollback,
         AlarmKind::InvalidHead => FindingKind::InvalidHead,
+        AlarmKind::Lost => return Err(AuditError::NoFault("a declared loss has no evidence")),
     };
     let heights: Vec<_> =
         alarm.evidence.iter().map(|certified| certified.head.height().to_string()).collect();

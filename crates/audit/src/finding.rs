@@ -81,8 +81,8 @@ impl Finding {
     }
 
     /// Returns a finding if `alarm` proves nothing, and yet an honest `reporter` can have raised
-    /// it: about wrong channel totals, a gap between ranges, or a rollback that the region
-    /// found by itself.
+    /// it: about wrong channel totals, a gap between ranges, a declared loss, or a rollback that
+    /// the region found by itself.
     pub(crate) fn from_unproven_alarm(
         genesis: &Genesis,
         reporter: RegionId,
@@ -97,6 +97,15 @@ impl Finding {
                 "{} reports that the region admitted a rollback; either region may be at fault",
                 get_region_name(genesis, reporter)
             ),
+            (AlarmKind::Lost, 0, true) => {
+                "it reports that the other regions have declared it lost".to_owned()
+            }
+            (AlarmKind::Lost, 0, false) => {
+                format!(
+                    "an operator has declared it lost in {}",
+                    get_region_name(genesis, reporter)
+                )
+            }
             (AlarmKind::InvalidHead, 1, false) => format!(
                 "{} reports that the head at height {} contradicts the channel batches that it received; \
                  either region may be at fault",

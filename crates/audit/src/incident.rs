@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{AuditTree, EpochStart, Genesis, Hash, Head, RegionId};
+use zledger_types::{AuditTree, Cut, EpochStart, Genesis, Hash, Head, RegionId};
 
 use crate::SignedCommitment;
 use crate::readable::get_region_name;
@@ -78,14 +78,33 @@ pub(crate) fn list_epoch_records(head: &Head) -> impl Iterator<Item = (RegionId,
     head.readmissions.iter().flat_map(|summary| &summary.epochs).map(|&start| (head.region, start))
 }
 
-/// Returns an epoch that its own region has in `records`, without a majority's approval there.
-pub(crate) fn find_unapproved_epoch(
+/// Iterates over the epochs that their own regions have in `records`, without a majority's approval
+/// there.
+pub(crate) fn list_unapproved_epochs(
     genesis: &Genesis,
     records: &[(RegionId, EpochStart)],
-) -> Option<EpochStart> {
+) -> impl Iterator<Item = EpochStart> {
     let approved = Incident::list_approved(genesis, records.iter().copied());
     let started = records.iter().filter(|(recorder, start)| *recorder == start.region);
     started
         .map(|started| started.1)
-        .find(|start| !approved.contains(&Incident::new(genesis, start)))
+        .filter(move |start| !approved.contains(&Incident::new(genesis, start)))
+}
+
+/// Returns whether `cut` has approvals of `start`, and their heads have stopped each other region
+/// or await its next epoch. Such a region completes the majority in its own rebuild.
+pub(crate) fn is_approved_by_survivors(genesis: &Genesis, cut: &Cut, start: &EpochStart) -> bool {
+    let approval = EpochStart { start_height: 0, ..*start };
+    let has_approved = |head: &&Head| list_epoch_records(head).any(|record| record.1 == approval);
+    let (mut approvals, mut others) = (Vec::new(), Vec::new());
+    for region in genesis.region_ids().filter(|&region| region != start.region) {
+        match cut.get_head(region).filter(has_approved) {
+            Some(head) => approvals.push(head),
+            None => others.push(region),
+        }
+    }
+    !approvals.is_empty()
+        && others
+            .iter()
+            .all(|&region| approvals.iter().all(|head| cut.is_excluded_by(head, region)))
 }

@@ -48,6 +48,8 @@ pub struct CheckOptions {
     pub operator: CredentialId,
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
+    /// Whether those are asked nevertheless, until the client's timeout.
+    pub asks_skipped_regions: bool,
     /// The indexes of the replicas that it knows to be stopped. A check needs every one.
     pub stopped_replicas: Vec<u8>,
     /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
@@ -155,13 +157,8 @@ impl Clearance {
     /// Returns the entries that every host appends to `archive`: any rebuild blocks, and then the
     /// restore's own.
     pub(crate) fn create_entries(&self, archive: &Archive) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        if let Some(hash) = self.rebuild_hash {
-            let path = archive.directory.join(REBUILD_FILE);
-            let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
-            ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
-            entries = LogPage::decode(&bytes)?.0;
-        }
+        let entries = self.rebuild_hash.map(|hash| read_rebuild(archive, hash));
+        let mut entries = entries.transpose()?.unwrap_or_default();
         let last = archive.read_last_entry()?.context("the backup is empty")?;
         let requests = self.credential_changes.build_requests(self.header_hash);
         let last = entries.last().unwrap_or(&last);
@@ -232,10 +229,11 @@ pub(crate) async fn compare_with_regions(
         _ => {}
     }
     let names = genesis.regions().iter().map(|region| &region.name);
-    let peers: Vec<_> = names.filter(|name| *name != region).collect();
+    let mut peers: Vec<_> = names.filter(|name| *name != region).collect();
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
     }
+    peers.retain(|name| options.asks_skipped_regions || !options.skipped_regions.contains(name));
     let (records, backup) = read_final_records(
         archive,
         genesis,
@@ -414,6 +412,14 @@ pub(crate) async fn require_no_answer(
         ),
     };
     join_all(urls.iter().map(check_replica)).await.into_iter().collect()
+}
+
+/// Returns the rebuild blocks in `archive`, whose file must have the hash `hash`.
+pub(crate) fn read_rebuild(archive: &Archive, hash: Hash) -> Result<Vec<Entry>> {
+    let path = archive.directory.join(REBUILD_FILE);
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+    ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
+    Ok(LogPage::decode(&bytes)?.0)
 }
 
 fn get_clearance_path(archive: &Archive) -> PathBuf {

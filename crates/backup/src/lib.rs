@@ -31,7 +31,7 @@ pub use credentials::CredentialChanges;
 pub use follow::{FollowEvent, follow_region};
 pub use host_check::HostFindings;
 pub use readmission::{
-    ReadmissionOptions, ReadmissionReport, prepare_readmission, request_readmission,
+    ReadmissionOptions, ReadmissionReport, RequestOptions, prepare_readmission, request_readmission,
 };
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use tail::Tail;

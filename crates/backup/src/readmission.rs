@@ -2,39 +2,52 @@
 //!
 //! Like a clearance, the blocks are a file in the backup, so every host restores the same ones.
 
+mod peers;
+mod preconditions;
+mod stored_plan;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures_util::future::try_join_all;
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::{Client, api};
 use zledger_config::{read_json, write_json};
+use zledger_replica::decode_block;
 use zledger_replica::readmission::{
     EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes, plan_readmission,
 };
 use zledger_state::Ledger;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, BankId, CredentialId, Event, Genesis, Hash, HoldVerdict, LostWrite,
+    AdminAction, CredentialId, Event, Genesis, Hash, HoldVerdict, LostWrite,
     MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion, ReadmissionRequest, Receipt,
-    RegionId, Request, is_approval_majority, is_valid_justification,
+    Request, is_valid_justification,
 };
 
+use self::peers::Peers;
+use self::preconditions::{check_order, check_preconditions, require_common_prefix};
+use self::stored_plan::PlanInputs;
 use crate::check::{compare_with_regions, require_no_answer};
-use crate::verify::{ExecutedBackup, execute_backup};
+use crate::verify::execute_backup;
 use crate::{Archive, CheckOptions, Clearance, Progress};
 
 const REQUEST_FILE: &str = "readmission-request.json";
 const LOST_WRITES_FILE: &str = "lost-writes.json";
 const INDETERMINATE_FILE: &str = "indeterminate-holds.json";
-/// A region adopts a request within about two seconds of a majority's approval.
-const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The operator's inputs to [`request_readmission`].
+pub struct RequestOptions {
+    /// See [`ReadmissionRequest::attestation`].
+    pub attestation: String,
+    /// See [`ReadmissionOptions::skipped_regions`].
+    pub skipped_regions: Vec<String>,
+    /// The backups from which skipped regions are to be readmitted afterwards.
+    pub other_backups: Vec<Archive>,
+}
 
 /// The operator's inputs to [`prepare_readmission`].
 #[derive(Clone, Debug)]
@@ -43,6 +56,8 @@ pub struct ReadmissionOptions {
     pub operator: CredentialId,
     /// See [`CheckOptions::stopped_replicas`].
     pub stopped_replicas: Vec<u8>,
+    /// Regions whose evidence is not read. Every remaining one must have an alarm about each.
+    pub skipped_regions: Vec<String>,
     /// See [`RebuildOptions::decision`].
     pub decision: Option<(HoldVerdict, String)>,
     /// [`RebuildOptions::receipts`], in Base64.
@@ -104,7 +119,7 @@ pub async fn request_readmission(
     genesis: &Arc<Genesis>,
     client: &Client,
     replica_urls: &BTreeMap<u8, String>,
-    attestation: String,
+    RequestOptions { attestation, skipped_regions, other_backups }: RequestOptions,
     report_progress: Progress<'_>,
 ) -> Result<(api::ReadmissionRequest, PathBuf)> {
     ensure!(
@@ -116,16 +131,23 @@ pub async fn request_readmission(
         "a ledger of one region has no other region to approve; run `zledger backup check`"
     );
     let region = &archive.manifest.region;
+    let peers = Peers::new(archive, genesis, client, &skipped_regions)?;
     require_no_answer(client, region, replica_urls).await?;
-    let ledger = execute_backup(archive, genesis, &[], report_progress)?.ledger;
+    let backup = execute_backup(archive, genesis, &[], report_progress)?;
+    let ledger = &backup.ledger;
     ensure!(
         ledger.administration().protocol_version >= ProtocolVersion::V4,
         "a readmission needs protocol version 4, which the backup has not activated"
     );
     let mut epoch = ledger.administration().readmissions.get_epoch(archive.region);
-    for (_, request) in read_recorded_requests(archive, genesis, client).await? {
+    for (_, request) in peers.read_latest_requests().await? {
         epoch = epoch.max(request.map_or(0, |request| request.epoch));
     }
+    for other in &other_backups {
+        let view = execute_backup(other, genesis, &[], report_progress)?.ledger.get_view();
+        check_order(&peers, ledger, &view).await?;
+    }
+    check_preconditions(&peers, &backup).await?;
     let base = ledger.get_block_tree();
     let request = api::ReadmissionRequest {
         region: region.as_str().into(),
@@ -139,76 +161,19 @@ pub async fn request_readmission(
     Ok((request, path))
 }
 
-/// Returns each other region, and the latest request of the region of `archive` that it has recorded.
-async fn read_recorded_requests<'a>(
-    archive: &Archive,
-    genesis: &'a Genesis,
-    client: &Client,
-) -> Result<Vec<(&'a str, Option<api::ReadmissionRequest>)>> {
-    let region = &archive.manifest.region;
-    let read_request = async |name: &'a str| {
-        let reply = client.get_readmissions(name).await.with_context(|| {
-            format!("region {name} must answer, because only it knows what it has credited")
-        })?;
-        let mut requests = reply.records.into_iter().map(|record| record.request);
-        Ok((name, requests.rfind(|request| request.region.as_str() == region)))
-    };
-    let names = genesis.regions().iter().map(|region| region.name.as_str());
-    try_join_all(names.filter(|name| name != region).map(read_request)).await
-}
-
-/// Fails unless a majority has approved `request`, and waits until the rest have adopted it.
-async fn wait_until_recorded(
-    archive: &Archive,
-    genesis: &Genesis,
-    client: &Client,
-    request: &api::ReadmissionRequest,
-) -> Result<()> {
-    let deadline = Instant::now() + ADOPTION_TIMEOUT;
-    loop {
-        let (mut recorded, mut missing) = (Vec::new(), Vec::new());
-        for (name, latest) in read_recorded_requests(archive, genesis, client).await? {
-            let Some(latest) = latest.filter(|latest| latest.epoch >= request.epoch) else {
-                missing.push(name);
-                continue;
-            };
-            ensure!(
-                (latest.epoch, latest.base_height, &latest.base_root)
-                    == (request.epoch, request.base_height, &request.base_root),
-                "{name} has recorded another request, for epoch {} after height {}; run `zledger \
-                 backup request-readmission` again",
-                latest.epoch,
-                latest.base_height
-            );
-            recorded.push(name);
-        }
-        if missing.is_empty() {
-            return Ok(());
-        }
-        ensure!(
-            is_approval_majority(recorded.len(), genesis.regions().len()),
-            "a majority of the other regions must approve the request; {recorded:?} have, and \
-             {missing:?} have not"
-        );
-        ensure!(
-            Instant::now() < deadline,
-            "{missing:?} have not adopted the approval of {recorded:?} within {ADOPTION_TIMEOUT:?}; \
-             repair their links, or approve the request there too"
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// Reads the evidence of every other region, a majority of which must have approved the request in
+/// Reads the evidence of the other regions, each of which must have recorded the request in
 /// `archive`. Stores the rebuild blocks, and a clearance that covers them.
 pub async fn prepare_readmission(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
     replica_urls: &BTreeMap<u8, String>,
-    ReadmissionOptions { operator, stopped_replicas, decision, receipts }: ReadmissionOptions,
+    options: ReadmissionOptions,
     report_progress: Progress<'_>,
 ) -> Result<ReadmissionReport> {
+    let ReadmissionOptions { operator, stopped_replicas, skipped_regions, decision, receipts } =
+        options;
+    let sources = Peers::new(archive, genesis, client, &skipped_regions)?;
     let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
         .context("the backup has no request; run `zledger backup request-readmission`")?;
     let decode_receipt = |text| Ok(Receipt::decode_canonical(&BASE64_STANDARD.decode(text)?)?);
@@ -218,10 +183,11 @@ pub async fn prepare_readmission(
         receipts.context("a receipt is malformed")?.into_iter().partition(|receipt| {
             receipt.header.region == archive.region && receipt.header.height > document.base_height
         });
-    wait_until_recorded(archive, genesis, client, &document).await?;
+    sources.wait_until_recorded(&document).await?;
     let check = CheckOptions {
         operator,
-        skipped_regions: Vec::new(),
+        skipped_regions,
+        asks_skipped_regions: false,
         stopped_replicas,
         accepts_rollback: true,
     };
@@ -233,12 +199,8 @@ pub async fn prepare_readmission(
         (document.base_height, document.base_root) == (base.size, base.root.to_string()),
         "the backup changed after its request; run `zledger backup request-readmission` again"
     );
-    let others = genesis.region_ids().filter(|&peer| peer != region);
-    let peers = try_join_all(
-        others.map(|peer| collect_evidence(archive, genesis, client, &backup.ledger, peer)),
-    )
-    .await?;
-    require_common_prefix(&backup, &peers)?;
+    let peers = sources.collect_evidence(&backup.ledger).await?;
+    require_common_prefix(&backup, peers.iter().flat_map(EvidenceCollector::get_base_heads))?;
     let holds = list_indeterminate_holds(&peers);
     let holds: Vec<_> = holds.map(|hold| ListedHold::new(genesis, hold)).collect();
     let (indeterminate_file, indeterminate_count) =
@@ -252,7 +214,7 @@ pub async fn prepare_readmission(
     );
 
     let mut lost_writes = list_lost_writes(genesis, &backup.ledger, &peers, &receipts);
-    lost_writes.extend(list_missing_suspensions(archive, genesis, client, &backup.ledger).await?);
+    lost_writes.extend(sources.list_missing_suspensions(&backup.ledger).await?);
     let credentials = &backup.ledger.administration().credentials;
     let revoked = list_revocations(&receipts).filter(|id| !credentials.revoked.contains_key(id));
     clearance.credential_changes.revoked.extend(revoked.map(|id| Hash(id.0)));
@@ -273,15 +235,25 @@ pub async fn prepare_readmission(
         receipts,
         lost_writes,
         time_ms: Timestamp::now().as_millisecond().try_into()?,
-        serial: clearance.get_serial(),
+        missed_requests: sources.list_missed_requests(&backup.ledger).await?,
     };
     let last = archive.read_last_entry()?.context("the backup is empty")?;
-    let entries =
-        plan_readmission(genesis, &mut backup.ledger, &mut backup.outbox, &last, &peers, &options)?;
+    let (inputs, ledger) =
+        (PlanInputs::new(&options, &sources.regions, indeterminate_count), &mut backup.ledger);
+    let entries = match inputs.load_entries(archive)? {
+        Some(entries) => {
+            for entry in &entries {
+                ledger.execute(&decode_block(entry)?, &mut backup.outbox)?;
+            }
+            entries
+        }
+        None => plan_readmission(genesis, ledger, &mut backup.outbox, &last, &peers, &options)?,
+    };
     let after = count_items(&backup.ledger);
     let lost_writes_file = archive.directory.join(LOST_WRITES_FILE);
     write_json(&lost_writes_file, &options.lost_writes)?;
     clearance.store_rebuild(archive, entries)?;
+    inputs.store_plan(archive, clearance.rebuild_hash.expect("`store_rebuild` sets the hash"))?;
     clearance.store(archive, &mut backup)?;
     Ok(ReadmissionReport {
         epoch,
@@ -297,26 +269,6 @@ pub async fn prepare_readmission(
     })
 }
 
-/// Fails if `backup` continues from a rollback or a fork. The approval would excuse only the blocks
-/// above it, so the other regions' records would contradict the new epoch for good.
-fn require_common_prefix(backup: &ExecutedBackup, peers: &[EvidenceCollector]) -> Result<()> {
-    let readmissions = &backup.ledger.administration().readmissions;
-    let heads = peers.iter().flat_map(EvidenceCollector::get_base_heads).filter(|(height, _)| {
-        *height > backup.checkpointed_height && !readmissions.is_lost_height(*height)
-    });
-    let mut common_height = backup.checkpointed_height;
-    for (height, hash) in BTreeSet::from_iter(heads) {
-        ensure!(
-            backup.recent_head_hashes.get(height) == Some(hash),
-            "another region has recorded a head at height {height} that the backup contradicts; \
-             request again from an earlier backup, or from a new one with `zledger backup create \
-             --from-disk CONFIG --last-height {common_height}`"
-        );
-        common_height = *height;
-    }
-    Ok(())
-}
-
 /// Iterates over the credentials that `receipts` show to be revoked, which is irreversible.
 fn list_revocations(receipts: &[Receipt]) -> impl Iterator<Item = CredentialId> {
     receipts.iter().flat_map(|receipt| &receipt.events).filter_map(|event| {
@@ -327,49 +279,4 @@ fn list_revocations(receipts: &[Receipt]) -> impl Iterator<Item = CredentialId> 
             _ => None,
         }
     })
-}
-
-/// Lists the banks that other regions have suspended, and `backup` has not.
-async fn list_missing_suspensions(
-    archive: &Archive,
-    genesis: &Genesis,
-    client: &Client,
-    backup: &Ledger,
-) -> Result<Vec<LostWrite>> {
-    let mut regions_by_bank = BTreeMap::<_, Vec<_>>::new();
-    for peer in genesis.regions().iter().filter(|peer| peer.name != archive.manifest.region) {
-        for bank in client.get_directory(&peer.name).await?.banks {
-            if bank.is_suspended
-                && !backup.administration().suspended_banks.contains(&BankId(bank.bank))
-            {
-                regions_by_bank.entry(bank.bank).or_default().push(peer.name.as_str());
-            }
-        }
-    }
-    let writes = regions_by_bank.into_iter().map(|(bank, regions)| LostWrite {
-        kind: "suspend_bank".to_owned(),
-        detail: format!(
-            "bank {bank} is suspended in {}, and not in the backup",
-            regions.join(", ")
-        ),
-    });
-    Ok(writes.collect())
-}
-
-async fn collect_evidence(
-    archive: &Archive,
-    genesis: &Genesis,
-    client: &Client,
-    ledger: &Ledger,
-    peer: RegionId,
-) -> Result<EvidenceCollector> {
-    let (mut collector, name) =
-        (EvidenceCollector::new(ledger, peer), genesis.get_region_name(peer));
-    while let Some(query) = collector.get_next_query() {
-        let page = client.read_channel_evidence(name, &archive.manifest.region, query).await;
-        collector.add_page(
-            page.map_err(|error| anyhow!("cannot read the evidence of {name}: {error}"))?,
-        )?;
-    }
-    Ok(collector)
 }

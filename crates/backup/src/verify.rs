@@ -26,6 +26,8 @@ pub struct Verification {
     pub height: u64,
     /// The hash of that block's header.
     pub header_hash: Hash,
+    /// The root of the tree of all headers, which is the `base_root` of a readmission request.
+    pub tree_root: Hash,
     /// The height up to which signatures cover the blocks. It is below `height` in a copy of a disk.
     pub certified_height: u64,
     /// The number of accounts.
@@ -125,6 +127,7 @@ pub(crate) fn execute_backup(
         region: manifest.region.clone(),
         height: ledger.height(),
         header_hash,
+        tree_root: ledger.get_block_tree().root,
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };

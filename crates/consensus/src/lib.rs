@@ -43,5 +43,5 @@ pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, RecoveryState, Tally};
 pub use rejoin::{RejoinWait, Watermark};
-pub use restore::{TERMS_PER_RESTORE, is_restored_between};
+pub use restore::{TERMS_PER_RESTORE, compute_rebuild_term, is_restored_between};
 pub use resumption::Resumption;

@@ -155,7 +155,8 @@ impl fmt::Display for RejoinWait {
             Self::Restore(index) => write!(
                 formatter,
                 "only some members were restored from a backup, and it lacks another's entries from \
-                 index {index} on; stop them all, and repeat the restore with every disk"
+                 index {index} on; stop them all, and repeat the restore with every disk, or with one \
+                 result of `backup readmit`"
             ),
             Self::LogEnds(members) => write!(
                 formatter,

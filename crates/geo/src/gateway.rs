@@ -244,6 +244,9 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::RollbackAdmission(admission)) => {
                 self.heads.alarms.handle_admission(admission)
             }
+            Ok(Message::LossDeclaration(declaration)) => {
+                self.heads.alarms.handle_loss_declaration(from, &declaration)
+            }
             Ok(Message::MemberCursors(cursors)) => {
                 self.members.handle_cursors(from, &cursors, &mut self.outputs);
             }

@@ -12,7 +12,7 @@ use zledger_types::{
 
 use crate::closure::{ClosureAnswer, ClosureQuery};
 use crate::members::MemberCursor;
-use crate::rollback::RollbackAdmission;
+use crate::rollback::{LossDeclaration, RollbackAdmission};
 
 /// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
 /// from the reported cursor. Data echoes it, so that one gap causes one restart.
@@ -58,6 +58,8 @@ pub(crate) enum Message {
     ClosureAnswer(Box<ClosureAnswer>),
     /// The block tree of the recipient's head that the sender's committed state has recorded.
     RecordedHead(TreeHead),
+    /// The sender's operator has declared the recipient lost.
+    LossDeclaration(LossDeclaration),
 }
 
 impl Format for Message {
@@ -81,7 +83,7 @@ impl Format for Message {
             Self::RollbackAdmission(_) => ProtocolVersion::V2,
             Self::ClosureQuery(_) => ProtocolVersion::V3,
             Self::ClosureAnswer(response) => response.get_version(),
-            Self::RecordedHead(_) => ProtocolVersion::V4,
+            Self::RecordedHead(_) | Self::LossDeclaration(_) => ProtocolVersion::V4,
         }
     }
 }

@@ -91,7 +91,35 @@ impl RollbackAdmission {
     }
 }
 
-/// An admission of an earlier epoch must not stop a readmitted region.
+/// A region's statement that its operator has declared the recipient lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LossDeclaration {
+    /// The recipient's last epoch that the sender has approved.
+    epoch: u32,
+    signature: ReplicaSignature,
+}
+
+impl LossDeclaration {
+    pub fn create(recipient: RegionId, epoch: u32, signer: &Signer) -> Self {
+        let digest = compute_digest(&Alarm::create_unproven(recipient, AlarmKind::Lost), epoch);
+        Self { epoch, signature: signer.sign(digest) }
+    }
+
+    /// Returns whether a voter of `sender` has signed it, and it retires `epoch` of `recipient`.
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        [sender, recipient]: [RegionId; 2],
+        epoch: u32,
+    ) -> bool {
+        let digest =
+            compute_digest(&Alarm::create_unproven(recipient, AlarmKind::Lost), self.epoch);
+        self.epoch >= epoch
+            && genesis.verify_signature(sender, LATEST_HEIGHT, digest, &self.signature).is_ok()
+    }
+}
+
+/// A statement about an earlier epoch must not stop a readmitted region.
 fn compute_digest(alarm: &Alarm, epoch: u32) -> Hash {
     match epoch {
         0 => alarm.compute_hash(),
@@ -100,5 +128,5 @@ fn compute_digest(alarm: &Alarm, epoch: u32) -> Hash {
 }
 
 fn create_alarm(region: RegionId) -> Alarm {
-    Alarm { region, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None }
+    Alarm::create_unproven(region, AlarmKind::Rollback)
 }

@@ -143,10 +143,11 @@ impl Context {
             && self.executor.get().are_accounts_confirmed
     }
 
-    /// Returns the kind of the executed alarm that says that this region lost or forked its history.
+    /// Returns the kind of the executed alarm that says that this region lost or forked its history,
+    /// or that the others have declared it lost.
     pub fn get_history_alarm_kind(&self) -> Option<AlarmKind> {
         let kind = self.history.get_view().peers[self.region().index()].alarm.as_ref()?.kind;
-        matches!(kind, AlarmKind::Rollback | AlarmKind::Fork).then_some(kind)
+        (kind != AlarmKind::InvalidHead).then_some(kind)
     }
 
     /// Returns `now` with the region's time in place of this machine's.

@@ -130,6 +130,8 @@ pub(crate) struct Checker {
     rolled_back: Option<RolledBackChain>,
     /// Each region and epoch in which it was rolled back.
     rolled_back_epochs: Vec<(RegionId, u32)>,
+    /// The regions that an operator has declared lost at some time.
+    declared_regions: Vec<RegionId>,
     coverage: Coverage,
 }
 
@@ -150,6 +152,7 @@ impl Checker {
             rebuild: None,
             rolled_back: None,
             rolled_back_epochs: Vec::new(),
+            declared_regions: Vec::new(),
             genesis,
             coverage,
         }

@@ -1,8 +1,7 @@
 //! A lost region that first runs from its backup, so that an alarm precedes its readmission.
 
 use zledger_replica::create_restore_entry;
-use zledger_types::service::ReceiptMode;
-use zledger_types::{AdminAction, AdminRequest, RegionId, Request, TransferId};
+use zledger_types::{AdminAction, RegionId, Request};
 
 use crate::check::RegionBackup;
 use crate::client::{Job, Operation};
@@ -62,7 +61,7 @@ impl World {
         let source = self.draw_other_region(region);
         if rollback.has_verdicts
             && self.random.draw_bool(COMMAND_PROBABILITY)
-            && let Some(verdict) = self.checker.create_verdict(source)
+            && let Some(verdict) = self.checker.create_verdict(source, &rollback.backup)
         {
             self.send_command(source, AdminAction::DecideHolds(verdict));
         }
@@ -80,10 +79,14 @@ impl World {
         }
     }
 
-    fn send_command(&mut self, region: RegionId, action: AdminAction) {
-        let (id, operator) = (TransferId(self.random.draw_bytes()), Default::default());
-        let request = Request::Administer(Box::new(AdminRequest { id, operator, action }));
-        let operation = Operation::Submit(vec![request], ReceiptMode::Individual);
+    pub fn send_command(&mut self, region: RegionId, action: AdminAction) {
+        let operation = self.create_command(action);
         self.start_job(Job { region, replica: None, operation, is_required: false });
+    }
+
+    /// Like [`Self::send_command`], but repeats it until it is recorded.
+    pub fn require_command(&mut self, region: RegionId, action: AdminAction) {
+        let operation = self.create_command(action);
+        self.require_operation(region, None, operation);
     }
 }

@@ -135,6 +135,8 @@ define_counters! {
     CancellationProof: "A proof with a hold and its cancellation was verified.",
     Readmission: "A region lost every disk under load, and was rebuilt from its peers' evidence.",
     ReadmissionAdopted: "A region recorded a readmission that only other regions had approved.",
+    ApprovalRetired: "A region was declared lost after the approval of its readmission.",
+    RegionSkipped: "A region was rebuilt without the evidence of another that was lost with it.",
     SecondReadmission: "A run had another such loss afterwards.",
     RegionLostInDrain: "A region was lost while a backlog from or to it was draining.",
     HoldRebuilt: "A rebuild repeated a lost hold that a peer had decided.",

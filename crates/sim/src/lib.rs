@@ -17,6 +17,7 @@ mod client;
 mod clocks;
 mod closure;
 mod coverage;
+mod declared_loss;
 mod disk;
 mod disk_faults;
 mod double_rollback;

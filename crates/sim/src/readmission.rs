@@ -9,16 +9,16 @@ use zledger_replica::readmission::{
 };
 use zledger_replica::{create_restore_entry, decode_block};
 use zledger_state::{Ledger, MemoryOutbox};
-use zledger_types::service::{EvidencePage, ReceiptMode};
+use zledger_types::service::EvidencePage;
 use zledger_types::{
-    AdminAction, AdminRequest, HoldVerdict, LinkMode, ReadmissionRequest, RegionId, Request,
-    TransferId, is_approval_majority,
+    AdminAction, HoldVerdict, LinkMode, ReadmissionRequest, RegionId, is_approval_majority,
 };
 
-use crate::check::{RegionBackup, Verdict, fail};
+use crate::check::{RegionBackup, Verdict, Violation, fail};
 use crate::client::Operation;
 use crate::closure::RolledBackRegion;
 use crate::coverage::Counter;
+use crate::declared_loss::{DeclaredLoss, create_declaration};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, START_UNIX_MS, World};
 
@@ -29,6 +29,8 @@ const POLL_INTERVAL_US: u64 = 10 * MILLISECOND_US;
 const DRAIN_TIMEOUT_US: u64 = 6 * SECOND_US;
 /// Before some losses, the region decides holds for this long without any peer learning of it.
 const ONE_WAY_CUT_US: u64 = 700 * MILLISECOND_US;
+/// The probability that the backup of a second lost region catches up at a poll.
+const OTHER_BACKUP_PROBABILITY: f64 = 0.004;
 
 /// The progress of the one loss that a run has at a time.
 #[derive(Default)]
@@ -37,12 +39,15 @@ pub(crate) enum Readmission {
     Idle,
     Running(Box<PlannedLoss>),
     RolledBack(Box<RolledBackRegion>),
+    Declared(Box<DeclaredLoss>),
     Lost(Box<LostRegion>),
 }
 
 pub(crate) struct PlannedLoss {
     region: RegionId,
     backup: Option<RegionBackup>,
+    /// The backup of a second region that is lost at the same time. It is not later than `backup`.
+    other_backup: Option<RegionBackup>,
     /// The probability that the backup catches up at a poll.
     backup_probability: f64,
     /// The loss occurs at this time, or earlier during a drain.
@@ -56,6 +61,12 @@ pub(crate) struct PlannedLoss {
 pub(crate) struct LostRegion {
     request: ReadmissionRequest,
     backup: RegionBackup,
+    /// The backup of a region that is lost too, and is readmitted next.
+    skipped: Option<RegionBackup>,
+    /// See [`RebuildOptions::missed_requests`].
+    missed_requests: Vec<ReadmissionRequest>,
+    /// Whether the other regions declare the loss after their approval.
+    is_abandoned: bool,
     /// The product's state after the backup's last block.
     ledger: Ledger,
     outbox: MemoryOutbox,
@@ -82,15 +93,26 @@ impl World {
         self.readmission = match std::mem::take(&mut self.readmission) {
             Readmission::Lost(mut lost) => match self.request_evidence(&mut lost) {
                 true => Readmission::Lost(lost),
-                false => {
-                    self.rebuild_region(*lost)?;
-                    delay_us = self.random.draw_uniform(0..=16 * SECOND_US);
-                    Readmission::Idle
+                false if lost.is_abandoned => {
+                    Readmission::Declared(Box::new(self.declare_loss(lost.backup)))
                 }
+                false => match self.rebuild_region(*lost)? {
+                    Some(next) => Readmission::Lost(Box::new(next)),
+                    None => {
+                        delay_us = self.random.draw_uniform(0..=16 * SECOND_US);
+                        Readmission::Idle
+                    }
+                },
+            },
+            Readmission::Declared(loss) => match self.continue_declared_loss(&loss) {
+                true => Readmission::Declared(loss),
+                false => Readmission::Lost(Box::new(self.request_readmission(loss.backup, None))),
             },
             Readmission::RolledBack(rollback) => match self.continue_rollback(&rollback) {
                 true => Readmission::RolledBack(rollback),
-                false => Readmission::Lost(Box::new(self.request_readmission(rollback.backup))),
+                false => {
+                    Readmission::Lost(Box::new(self.request_readmission(rollback.backup, None)))
+                }
             },
             _ if !self.is_safety_phase() => return Ok(()),
             Readmission::Idle => Readmission::Running(Box::new(self.draw_loss())),
@@ -106,7 +128,7 @@ impl World {
             self.schedule_event(self.now_us, Event::Start(address));
         }
         self.wait_until("the lost region is rebuilt", |world| {
-            !matches!(world.readmission, Readmission::RolledBack(_) | Readmission::Lost(_))
+            matches!(world.readmission, Readmission::Idle | Readmission::Running(_))
         })
     }
 
@@ -134,6 +156,7 @@ impl World {
         PlannedLoss {
             region,
             backup: None,
+            other_backup: None,
             backup_probability,
             deadline_us,
             needs_one_way_cut,
@@ -143,6 +166,15 @@ impl World {
 
     fn try_lose_region(&mut self, mut loss: Box<PlannedLoss>) -> Readmission {
         let region = loss.region;
+        let is_other_usable =
+            loss.other_backup.as_ref().is_some_and(|it| self.checker.can_readmit(it));
+        if self.loses_two_regions()
+            && (!is_other_usable || self.random.draw_bool(OTHER_BACKUP_PROBABILITY))
+        {
+            let other = self.draw_other_region(region);
+            (loss.other_backup, loss.backup) = (self.checker.create_backup(other), None);
+            return Readmission::Running(loss);
+        }
         let is_usable = loss.backup.as_ref().is_some_and(|backup| self.checker.can_readmit(backup));
         if !is_usable || self.random.draw_bool(loss.backup_probability) && !self.has_rollbacks() {
             loss.backup = self.checker.create_backup(region);
@@ -184,10 +216,15 @@ impl World {
             self.send_small_transfers(peer, region);
         }
         let backup = loss.backup.expect("the backup is usable");
-        match self.has_rollbacks() {
-            true => Readmission::RolledBack(Box::new(self.restore_with_rollback(backup))),
-            false => Readmission::Lost(Box::new(self.request_readmission(backup))),
+        if self.has_rollbacks() {
+            return Readmission::RolledBack(Box::new(self.restore_with_rollback(backup)));
         }
+        if self.declares_losses() && self.random.draw_bool(0.3) {
+            return Readmission::Declared(Box::new(self.declare_loss(backup)));
+        }
+        loss.other_backup.iter().for_each(|other| self.erase_disks(other.region));
+        let lost = self.request_readmission(backup, loss.other_backup);
+        Readmission::Lost(Box::new(LostRegion { is_abandoned: self.declares_losses(), ..lost }))
     }
 
     /// Returns whether a link from or to `region` is reconciling a backlog.
@@ -201,7 +238,11 @@ impl World {
         })
     }
 
-    fn request_readmission(&mut self, backup: RegionBackup) -> LostRegion {
+    fn request_readmission(
+        &mut self,
+        backup: RegionBackup,
+        skipped: Option<RegionBackup>,
+    ) -> LostRegion {
         let region = backup.region;
         let (mut ledger, mut outbox) =
             (Ledger::new(self.genesis.clone(), region), MemoryOutbox::default());
@@ -216,6 +257,10 @@ impl World {
             attestation: "every old replica has stopped".into(),
         };
         let mut peers = Vec::from_iter(self.genesis.region_ids().filter(|&peer| peer != region));
+        if let Some(skipped) = &skipped {
+            peers.retain(|&peer| peer != skipped.region);
+            peers.iter().for_each(|&peer| self.require_command(peer, create_declaration(skipped)));
+        }
         let collectors =
             peers.iter().map(|&peer| (peer, EvidenceCollector::new(&ledger, peer))).collect();
         // The regions that are left out must adopt the request.
@@ -225,21 +270,29 @@ impl World {
             peers.remove(self.random.draw_uniform(0..=peers.len() as u64 - 1) as usize);
         }
         for peer in peers {
-            let approval = Request::Administer(Box::new(AdminRequest {
-                id: TransferId(self.random.draw_bytes()),
-                operator: Default::default(),
-                action: AdminAction::ApproveReadmission(request.clone()),
-            }));
-            let operation = Operation::Submit(vec![approval], ReceiptMode::Individual);
-            self.require_operation(peer, None, operation);
+            self.require_command(peer, AdminAction::ApproveReadmission(request.clone()));
         }
-        LostRegion { request, backup, ledger, outbox, collectors, pending_query_count: 0 }
+        LostRegion {
+            request,
+            backup,
+            skipped,
+            missed_requests: Vec::new(),
+            is_abandoned: false,
+            ledger,
+            outbox,
+            collectors,
+            pending_query_count: 0,
+        }
     }
 
     /// Sends the next queries. Returns whether the rebuild must still wait.
     fn request_evidence(&mut self, lost: &mut LostRegion) -> bool {
-        let ReadmissionRequest { region, epoch, .. } = lost.request;
-        if lost.pending_query_count > 0 || self.checker.get_approved_epoch(region) < epoch {
+        let (region, peers) =
+            (lost.request.region, Vec::from_iter(lost.collectors.iter().map(|it| it.0)));
+        if lost.pending_query_count > 0
+            || !self.checker.have_recorded(&peers, &lost.request)
+            || lost.skipped.as_ref().is_some_and(|it| !self.checker.have_stopped(&peers, it.region))
+        {
             return true;
         }
         for (peer, collector) in &lost.collectors {
@@ -251,8 +304,18 @@ impl World {
         lost.pending_query_count > 0
     }
 
-    fn rebuild_region(&mut self, lost: LostRegion) -> Verdict {
-        let LostRegion { request, backup, mut ledger, mut outbox, collectors, .. } = lost;
+    /// Returns the readmission of the skipped region, which follows.
+    fn rebuild_region(&mut self, lost: LostRegion) -> Result<Option<LostRegion>, Violation> {
+        let LostRegion {
+            request,
+            backup,
+            skipped,
+            missed_requests,
+            mut ledger,
+            mut outbox,
+            collectors,
+            ..
+        } = lost;
         let (region, mut entries): (_, Vec<Entry>) =
             (request.region, backup.get_entries().to_vec());
         let serial = request.epoch;
@@ -265,7 +328,7 @@ impl World {
             receipts: Vec::new(),
             lost_writes: list_lost_writes(&self.genesis, &ledger, &collectors, &[]),
             time_ms: START_UNIX_MS + self.now_us / 1000,
-            serial,
+            missed_requests,
         };
         let last = entries.last().expect("the backup has a signing point");
         match plan_readmission(&self.genesis, &mut ledger, &mut outbox, last, &collectors, &options)
@@ -274,13 +337,15 @@ impl World {
             Err(error) => fail!(Liveness, "region {region} cannot be rebuilt: {error}"),
         }
         self.check_rebuild_times(region, &entries)?;
-        self.checker.check_rebuild(backup, &entries)?;
+        self.checker.check_rebuild((backup, options.request.epoch), skipped.as_ref(), &entries)?;
         let last = entries.last().expect("the backup has a signing point");
         let commit_index = last.index;
         tracing::info!(%region, commit_index, "rebuilt a region");
         entries.push(create_restore_entry(last, serial, Vec::new(), &[]));
         self.write_disks(region, &entries, commit_index);
         self.start_region(region);
-        Ok(())
+        let missed_requests = vec![options.request];
+        Ok(skipped
+            .map(|backup| LostRegion { missed_requests, ..self.request_readmission(backup, None) }))
     }
 }

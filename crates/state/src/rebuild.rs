@@ -17,6 +17,11 @@ impl Ledger {
         self.chain.headers.head()
     }
 
+    /// Returns the tree of the checkpoints so far.
+    pub fn get_checkpoint_tree(&self) -> TreeHead {
+        self.cross_region.checkpoint_tree.head()
+    }
+
     /// Returns this region's side of the channels with `peer`, as a head would state it.
     pub fn summarize_channel(&self, peer: RegionId) -> ChannelSummary {
         self.cross_region.channels[peer.index()].summarize()

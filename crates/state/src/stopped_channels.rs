@@ -1,10 +1,12 @@
-//! Executes what follows the closure of a channel: a verdict, or the reopening after a readmission.
+//! Executes the operators' commands on a channel: a declared loss, a verdict, and the approval of a
+//! readmission with the reopening that follows it.
 
 use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Head, OutcomeBatch, Reason, RegionId, VerdictRecord,
+    AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Head, OutcomeBatch, Reason,
+    RegionId, VerdictRecord,
 };
 
 use crate::cross_region::CrossRegionState;
@@ -30,6 +32,11 @@ impl CrossRegionState {
                 let record =
                     VerdictRecord { verdict, operator: request.operator, height, end_sequence };
                 next.readmissions.verdicts.push(record);
+                Ok(())
+            }
+            &AdminAction::DeclareLoss { region, .. } => {
+                let alarm = &mut self.channels[region.index()].view.alarm;
+                alarm.get_or_insert_with(|| Alarm::create_unproven(region, AlarmKind::Lost).into());
                 Ok(())
             }
             _ => Ok(()),

@@ -115,6 +115,14 @@ pub enum AdminAction {
     DecideHolds(crate::ChannelVerdict),
     /// Sets [`Administration::recovery_quorum`], to one of [`RECOVERY_QUORUMS`] or to `None`.
     SetRecoveryQuorum(Option<u8>),
+    /// Records an [`AlarmKind::Lost`](crate::AlarmKind::Lost) about another region, unless it has
+    /// an alarm. That retires its epoch, started or only approved, until a later approval.
+    DeclareLoss {
+        /// The lost region.
+        region: RegionId,
+        /// The operator's reason.
+        justification: String,
+    },
 }
 
 impl AdminAction {
@@ -139,6 +147,7 @@ impl AdminAction {
             Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V4,
             Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
             Self::DecideHolds(_) | Self::SetRecoveryQuorum(_) => ProtocolVersion::V4,
+            Self::DeclareLoss { .. } => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -174,6 +183,7 @@ impl AdminAction {
             Self::ClearShortfalls { .. } => "clear_shortfalls",
             Self::DecideHolds(_) => "decide_holds",
             Self::SetRecoveryQuorum(_) => "set_recovery_quorum",
+            Self::DeclareLoss { .. } => "declare_loss",
             Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
             Self::SetSuspension { .. } => "resume_bank",
             Self::ResumeLocalWrites => "resume_local_writes",

@@ -37,6 +37,7 @@ impl Format for Alarm {
         // Version 1 would compute another leaf for a channel batch with a mask.
         let has_mask = |item: &Vec<u8>| crate::CancellationMask::split_item(item).0.is_some();
         match &self.proof {
+            _ if self.kind == AlarmKind::Lost => ProtocolVersion::V4,
             Some(AlarmProof::ChannelBatches(proof))
                 if proof.channel_batches.iter().any(has_mask) =>
             {
@@ -56,6 +57,8 @@ pub enum AlarmKind {
     Rollback,
     /// A certified head breaks conservation, or commits to an invalid channel batch.
     InvalidHead,
+    /// Operators have [declared](crate::AdminAction::DeclareLoss) the region lost. It has no evidence.
+    Lost,
 }
 
 /// The data under an [`Alarm`]'s heads that shows the contradiction.
@@ -110,6 +113,11 @@ pub enum AlarmError {
 }
 
 impl Alarm {
+    /// Returns an alarm that has no evidence, and so proves nothing by itself.
+    pub fn create_unproven(region: RegionId, kind: AlarmKind) -> Self {
+        Self { region, kind, evidence: Vec::new(), proof: None }
+    }
+
     /// Returns whether the proof has batches of holds, which list the transfers of any bank.
     pub fn contains_transfers(&self) -> bool {
         matches!(&self.proof, Some(AlarmProof::ChannelBatches(proof)) if proof.stream == Stream::Holds)
@@ -168,6 +176,7 @@ impl AlarmKind {
             Self::Fork => "fork",
             Self::Rollback => "rollback",
             Self::InvalidHead => "invalid_head",
+            Self::Lost => "lost",
         }
     }
 

@@ -145,13 +145,15 @@ impl Cut {
         self.select_by_majority(has_stopped)
     }
 
-    /// Like [`Self::list_stopped_regions`]. An epoch above that of the region's head counts too.
+    /// Returns whether `head` has stopped `region`, or has approved an epoch above that of its head.
+    pub fn is_excluded_by(&self, head: &Head, region: RegionId) -> bool {
+        let epoch = self.get_head(region).map_or(0, Head::get_epoch);
+        has_stopped(head, region)
+            || head.find_epoch_start(region).is_some_and(|start| start.epoch > epoch)
+    }
+
     fn list_excludable_regions(&self) -> Vec<RegionId> {
-        self.select_by_majority(|head, region| {
-            let epoch = self.get_head(region).map_or(0, Head::get_epoch);
-            has_stopped(head, region)
-                || head.find_epoch_start(region).is_some_and(|start| start.epoch > epoch)
-        })
+        self.select_by_majority(|head, region| self.is_excluded_by(head, region))
     }
 
     fn select_by_majority(&self, is_selected: impl Fn(&Head, RegionId) -> bool) -> Vec<RegionId> {

@@ -22,7 +22,7 @@ UNSENT_COMMANDS = {
     *("ChangeMembers", "TransferLeadership", "ActivateProtocolVersion", "ResetTime", "SetLimits"),
     *("RecordInitialCredentials", "ResumeLocalWrites", "SetDetour", "ApproveReadmission"),
     *("ClearShortfalls", "DecideHolds", "AddBank", "AddIdentifier", "RemoveIdentifier"),
-    *("RemoveSettlementAccount", "SetDebitScope", "SetRecoveryQuorum"),
+    *("RemoveSettlementAccount", "SetDebitScope", "SetRecoveryQuorum", "DeclareLoss"),
 }
 # Such a sample has the first variant of its nested enum, which is an unsent command.
 UNSENT_DEFAULTS = ("/Administer=6", "/ChangeDirectory=5")

@@ -7,7 +7,7 @@ use zledger_types::{EpochStart, LostWrite};
 
 use super::cross_checks::CrossChecks;
 use crate::finding::merge_finding;
-use crate::incident::find_unapproved_epoch;
+use crate::incident::list_unapproved_epochs;
 use crate::readable::get_region_name;
 use crate::rules::get_epoch_start;
 use crate::{Finding, FindingKind, Incident};
@@ -44,7 +44,7 @@ impl CrossChecks<'_> {
             starts.extend(epochs.map(|start| (machine.region, start)));
             records.extend(&readmissions.records);
         }
-        if let Some(start) = find_unapproved_epoch(self.genesis, &starts)
+        if let Some(start) = list_unapproved_epochs(self.genesis, &starts).next()
             && self.genesis.region_ids().all(|region| self.is_current(region))
         {
             let detail = format!("no majority of the others approved its epoch {}", start.epoch);

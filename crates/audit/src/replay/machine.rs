@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Concealment,
-    Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, Membership, Outcome,
-    ProtocolVersion, Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
+    AdminAction, AdminRequest, Administration, Alarm, AlarmKind, BlockHeader, CertifiedHead,
+    Concealment, Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, Membership,
+    Outcome, ProtocolVersion, Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
 use self::state_roots::StateRoots;
@@ -416,6 +416,9 @@ impl Machine {
         {
             self.resolve_alarm(approved.region);
         }
+        if let AdminAction::DeclareLoss { region, .. } = request.action {
+            self.record_alarm(&Alarm::create_unproven(region, AlarmKind::Lost));
+        }
         if self.administration.protocol_version >= ProtocolVersion::V4 {
             // Only the activation finds a channel that does not defer its leaves.
             let channels = self.channels.iter_mut().enumerate();
@@ -425,6 +428,12 @@ impl Machine {
             }
         }
         Ok(())
+    }
+
+    fn record_alarm(&mut self, alarm: &Alarm) {
+        if !std::mem::replace(&mut self.channels[alarm.region.index()].is_stopped, true) {
+            self.alarms.push(alarm.clone());
+        }
     }
 
     fn create_rules<'a>(&self, genesis: &'a Genesis) -> BlockRules<'a> {
@@ -519,12 +528,9 @@ impl Machine {
                 }
             }
             Control::RaiseAlarm(alarm) => {
-                let channel = self.channels.get_mut(alarm.region.index());
-                let channel =
-                    channel.ok_or_else(|| Fault::Rule("the alarm names no region".into()))?;
-                if !std::mem::replace(&mut channel.is_stopped, true) {
-                    self.alarms.push(Alarm::clone(alarm));
-                }
+                let has_region = alarm.region.index() < self.channels.len();
+                require_rule(has_region, || "the alarm names no region".into())?;
+                self.record_alarm(alarm);
             }
             Control::RecordAttestation(attestation) => {
                 let is_valid = attestation.statement.region == self.region

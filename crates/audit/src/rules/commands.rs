@@ -133,6 +133,9 @@ impl BlockRules<'_> {
             AdminAction::DecideHolds(ref verdict) => {
                 self.record_verdict(&mut settings.readmissions, verdict, sender)?;
             }
+            AdminAction::DeclareLoss { region, ref justification } => {
+                require_valid(self.is_peer(region) && readmissions::is_text_valid(justification))?;
+            }
             AdminAction::ClearShortfalls { ref transfers, ref justification } => {
                 readmissions::remove_shortfalls(
                     &mut settings.readmissions,

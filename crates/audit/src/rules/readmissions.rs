@@ -21,7 +21,8 @@ impl BlockRules<'_> {
     /// caller compares the root of a `Begin`'s base with the chain's.
     pub fn accept_rebuild_step(&self, settings: &mut Administration, step: &RebuildStep) -> bool {
         let state = &mut settings.readmissions;
-        match (step, state.records.last_mut().filter(|_| state.is_rebuilding)) {
+        let own_record = state.records.iter_mut().rfind(|it| it.request.region == self.region);
+        match (step, own_record.filter(|_| state.is_rebuilding)) {
             (RebuildStep::Begin(request, operator), None) => {
                 state.is_rebuilding = settings.protocol_version >= ProtocolVersion::V4
                     && (request.region, request.base.size) == (self.region, self.height - 1)
@@ -256,7 +257,7 @@ fn replace_shortfalls(state: &mut Readmissions, shortfalls: Vec<Shortfall>) {
     (state.shortfalls, state.shortfall_totals) = (Arc::new(shortfalls), totals);
 }
 
-fn is_text_valid(text: &str) -> bool {
+pub(super) fn is_text_valid(text: &str) -> bool {
     text.len() <= MAX_TEXT_BYTES && !text.chars().all(char::is_whitespace)
 }
 

@@ -102,13 +102,7 @@ enum Command {
         accept_rollback: bool,
     },
     /// Write the request to continue a stopped region from a backup that lacks its last blocks
-    RequestReadmission {
-        /// The backup's directory, which receives the request
-        directory: PathBuf,
-        /// Your statement that every old replica has stopped for good, which every chain records
-        #[arg(long, value_name = "TEXT")]
-        attestation: String,
-    },
+    RequestReadmission(readmission::RequestArguments),
     /// Rebuild what the other regions have seen beyond a backup, once they have approved its request
     Readmit(readmission::Arguments),
     /// Write a stopped replica's data directory from a backup
@@ -171,8 +165,8 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
             accept_rollback,
             progress,
         )?,
-        Command::RequestReadmission { directory, attestation } => {
-            readmission::write_request(&options, &directory, attestation, progress)?
+        Command::RequestReadmission(arguments) => {
+            readmission::write_request(&options, arguments, progress)?
         }
         Command::Readmit(arguments) => readmission::write_rebuild(&options, arguments, progress)?,
         Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
@@ -253,7 +247,13 @@ fn check(
         &genesis,
         &session.client,
         &replicas,
-        &CheckOptions { operator, skipped_regions, stopped_replicas, accepts_rollback },
+        &CheckOptions {
+            operator,
+            skipped_regions,
+            asks_skipped_regions: true,
+            stopped_replicas,
+            accepts_rollback,
+        },
         progress,
     ))?;
     warn_of_loss(clearance.height);

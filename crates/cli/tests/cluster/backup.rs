@@ -4,6 +4,7 @@ mod accepted_rollback;
 mod alarms;
 mod approval;
 mod closure;
+mod declared_loss;
 mod drill;
 mod evidence;
 mod follow;
@@ -55,9 +56,14 @@ fn erase_disk(cluster: &TestCluster, replica: &ReplicaName) {
 
 /// Extends the backup of `sg` until it has everything that is committed now.
 async fn back_up(cluster: &TestCluster) -> Value {
-    let height = cluster.get_newest_status("sg").await.height;
+    back_up_region(cluster, "sg", "backup").await
+}
+
+async fn back_up_region(cluster: &TestCluster, region: &str, directory: &str) -> Value {
+    let height = cluster.get_newest_status(region).await.height;
     wait_for_value("the backup is current", async || {
-        let report = cluster.run_json("backup create backup --region sg").await;
+        let report =
+            cluster.run_json(&format!("backup create {directory} --region {region}")).await;
         (report["height"].as_u64() >= Some(height)).then_some(report)
     })
     .await

@@ -9,11 +9,15 @@
 //!   unrestored members can elect a leader if they are a quorum.
 //! - A member that has such entries does not vote for the restored log.
 //! - It does not let a leader replace them, although it may not know them to be committed.
+//!
+//! The rebuild blocks of a readmission count as such entries, because a leader that failed while it
+//! replaced them would leave half a rebuild.
 
 use std::collections::BTreeMap;
 
 use super::{Consensus, Sender};
 use crate::message::{Body, Position};
+use crate::restore::is_rebuild_term;
 use crate::{Entry, LogSource, MemberMask, RejoinWait, TERMS_PER_RESTORE, is_restored_between};
 
 /// What a member has learned about restored logs since it last knew a leader.
@@ -41,7 +45,9 @@ impl<L: LogSource> Consensus<L> {
             self.election.restore.refused_candidate = Some((candidate.member, last.index));
         }
         // Any other `last` may be another restore's entry, which only `Body::LogEnd` leaves out.
-        if last == own_last || is_restored_between(last.term, own_last.term) {
+        // Two rebuilds can end with equal entries.
+        let is_equal = last == own_last && !is_rebuild_term(self.get_elected_end().term);
+        if is_equal || is_restored_between(last.term, own_last.term) {
             self.handle_log_end(candidate, last, last.term);
         }
         is_candidate_restored
@@ -66,8 +72,11 @@ impl<L: LogSource> Consensus<L> {
         }
         let own_last = self.get_position(self.raft.raft_log.last_index());
         let backup_end = self.get_elected_end();
-        let is_superseded = end.index <= backup_end.index && end.term < backup_end.term;
-        if backup_end.index <= end.index
+        let is_rebuild = is_rebuild_term(end.term);
+        let is_superseded =
+            !is_rebuild && end.index <= backup_end.index && end.term < backup_end.term;
+        if !is_rebuild
+            && backup_end.index <= end.index
             && backup_end.term < end.term
             && !is_restored_between(backup_end.term, end.term)
         {
@@ -86,7 +95,7 @@ impl<L: LogSource> Consensus<L> {
         } else {
             *conflicting_peers = *conflicting_peers | MemberMask::from_iter([peer.member]);
             // A log with a later term wins the election as it is.
-            if end.term < own_last.term && max_term <= own_last.term {
+            if !is_rebuild && end.term < own_last.term && max_term <= own_last.term {
                 self.rejoin.mark_behind();
             }
         }

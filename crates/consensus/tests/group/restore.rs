@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use zledger_consensus::{DiskOrigin, Entry, HardState, RejoinWait, TERMS_PER_RESTORE};
+use zledger_consensus::{
+    DiskOrigin, Entry, HardState, RejoinWait, TERMS_PER_RESTORE, compute_rebuild_term,
+};
 
 use crate::checker::Checker;
 use crate::cluster::{Cluster, Options};
@@ -64,6 +66,31 @@ fn restored_members_elect_no_leader_beside_entries_that_the_backup_lacks() {
             cluster.assert_leaderless();
             let wait = cluster.get_status(0).rejoin_wait;
             assert!(matches!(wait, Some(RejoinWait::Restore(_))), "{other:?}: {wait:?}");
+        }
+    }
+}
+
+#[test]
+fn members_elect_a_leader_only_if_their_rebuilds_are_equal() {
+    let create_log = |fingerprint, length, serial| {
+        let rebuild = vec![compute_rebuild_term(1, fingerprint); length];
+        [vec![1], rebuild, vec![2 * TERMS_PER_RESTORE + serial]].concat()
+    };
+    let others = [(5, 3), (4, 2), (4, 3), (4, 4), (6, 2), (6, 3), (6, 4)];
+    for (seed, (fingerprint, length)) in (0..).zip(others.repeat(3)) {
+        for serial in [1000, 2000, 3000] {
+            let other = create_disk(&create_log(fingerprint, length, serial), DiskOrigin::Existing);
+            let mut cluster = start_restored_members(&create_log(5, 3, 2000), other, seed);
+            cluster.start_members(&[OTHER_MEMBER]);
+            if fingerprint == 5 {
+                cluster.assert_convergence();
+                continue;
+            }
+            cluster.assert_leaderless();
+            for member in 0..3 {
+                let wait = cluster.get_status(member).rejoin_wait;
+                assert!(matches!(wait, Some(RejoinWait::Restore(_))), "{seed}, {serial}: {wait:?}");
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ pub(crate) const TAMPER_ALARM: Condition = Condition {
     urgency: Urgency::Critical,
     threshold: 0.0,
     // An alarm about a region can last for days, so each alarm and quarantine is its own alert.
-    expression: "max by (region, subject, kind) (zledger_alarm{kind=~\"fork|rollback|invalid_head\"}) > 0 \
-        or max by (region, replica, subject, kind) (zledger_alarm{kind!~\"fork|rollback|invalid_head\"}) > 0",
+    expression: "max by (region, subject, kind) (zledger_alarm{kind=~\"fork|rollback|invalid_head|lost\"}) > 0 \
+        or max by (region, replica, subject, kind) (zledger_alarm{kind!~\"fork|rollback|invalid_head|lost\"}) > 0",
     delay: "0s",
     summary: "{{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}",
     check: Check::Ledger(|overview, _| {

@@ -1,6 +1,6 @@
 //! Applies an operator's recorded verdict to the holds that the destination's answers leave open.
 
-use zledger_types::{Command, MAX_CHANNEL_BATCH_SIZE};
+use zledger_types::{AlarmKind, Command, MAX_CHANNEL_BATCH_SIZE};
 
 use super::{Context, Exchange, QUERY_INTERVAL_MS, has_alarm, have_others_stopped, is_closable};
 use crate::output::Outputs;
@@ -64,7 +64,10 @@ impl Exchange {
         let &Context { view, peer, .. } = context;
         match &view.peers[view.membership.region.index()].alarm {
             Some(alarm) => {
-                self.verdict.has_answer || has_alarm(view, peer) || !alarm.evidence.is_empty()
+                self.verdict.has_answer
+                    || has_alarm(view, peer)
+                    || !alarm.evidence.is_empty()
+                    || alarm.kind == AlarmKind::Lost
             }
             None => has_alarm(view, peer) && have_others_stopped(view, &view.foreign_heads, peer),
         }

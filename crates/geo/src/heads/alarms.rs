@@ -2,7 +2,11 @@
 //!
 //! An alarm goes to every peer, the accused one included. Each recipient verifies it and records it
 //! too, so all honest regions stop the faulty one, and a region learns of its own rollback.
+//!
+//! A declared loss has no evidence, so no third region adopts it. The lost region is told, in case it
+//! starts from a retired epoch, and stops once all regions that it could settle with have told it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zledger_types::view::RegionView;
@@ -12,7 +16,7 @@ use zledger_types::{
 
 use crate::message::Message;
 use crate::output::Outputs;
-use crate::rollback::RollbackAdmission;
+use crate::rollback::{LossDeclaration, RollbackAdmission};
 
 /// Alarms are never acknowledged, and are repeated at this interval.
 const BROADCAST_INTERVAL_MS: u64 = 1000;
@@ -24,6 +28,10 @@ pub(crate) struct Alarms {
     is_named: Vec<bool>,
     /// Each region's approved epoch, or `None` from an approval until the epoch's first head.
     epochs: Vec<Option<u32>>,
+    /// The retired epoch of each peer that this region has declared lost.
+    lost_epochs: BTreeMap<RegionId, u32>,
+    /// The peers that have declared this region lost.
+    declaring_peers: BTreeSet<RegionId>,
     /// The alarms and admissions that other regions can verify.
     portable: Vec<Message>,
     /// An alarm about this region that proves nothing by itself.
@@ -39,6 +47,8 @@ impl Alarms {
             region,
             is_named: vec![false; view.peers.len()],
             epochs: vec![None; view.peers.len()],
+            lost_epochs: BTreeMap::new(),
+            declaring_peers: BTreeSet::new(),
             portable: Vec::new(),
             own_alarm: None,
             unproposed: Vec::new(),
@@ -54,10 +64,13 @@ impl Alarms {
             *epoch = (!view.is_channel_closed(region))
                 .then(|| view.administration.readmissions.get_epoch(region));
         }
-        view.peers
-            .iter()
-            .filter_map(|peer| peer.alarm.as_ref())
-            .for_each(|alarm| _ = self.insert_alarm(alarm));
+        for alarm in view.peers.iter().filter_map(|peer| peer.alarm.as_ref()) {
+            self.insert_alarm(alarm);
+            if alarm.kind == AlarmKind::Lost && alarm.region != self.region {
+                let epoch = view.administration.readmissions.get_epoch(alarm.region);
+                self.lost_epochs.insert(alarm.region, epoch);
+            }
+        }
     }
 
     /// Returns whether an alarm names `region` or this region.
@@ -83,6 +96,8 @@ impl Alarms {
     /// Forgets the alarm about `region`, whose readmission was approved.
     pub fn resolve_alarm(&mut self, region: RegionId) {
         self.is_named[region.index()] = false;
+        self.lost_epochs.remove(&region);
+        self.declaring_peers.remove(&region);
         self.unproposed.retain(|alarm| alarm.region != region);
         self.portable.retain(|message| match message {
             Message::Alarm(alarm) => alarm.region != region,
@@ -97,7 +112,9 @@ impl Alarms {
         if std::mem::replace(&mut self.is_named[region.index()], true) {
             return false;
         }
-        if region == self.region {
+        if alarm.kind == AlarmKind::Lost {
+            tracing::error!(%region, "a region was declared lost; its channels are stopped");
+        } else if region == self.region {
             tracing::error!(
                 kind,
                 "this region contradicts its certified history; channels stopped"
@@ -141,6 +158,20 @@ impl Alarms {
         }
     }
 
+    /// Stops this region once every peer without an alarm has sent a valid `declaration`. That is
+    /// also when their verdicts can refund what this chain has credited.
+    pub fn handle_loss_declaration(&mut self, from: RegionId, declaration: &LossDeclaration) {
+        let epoch = self.epochs[self.region.index()].unwrap_or(0);
+        if self.is_stopped(from) || !declaration.verify(&self.genesis, [from, self.region], epoch) {
+            return;
+        }
+        self.declaring_peers.insert(from);
+        let mut peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
+        if peers.all(|peer| self.declaring_peers.contains(&peer) || self.is_stopped(peer)) {
+            self.raise_alarm(Alarm::create_unproven(self.region, AlarmKind::Lost));
+        }
+    }
+
     pub fn schedule_broadcast(&mut self) {
         self.next_broadcast_ms = 0;
     }
@@ -158,6 +189,10 @@ impl Alarms {
             return;
         }
         self.next_broadcast_ms = now.monotonic_ms() + BROADCAST_INTERVAL_MS;
+        for (&peer, &epoch) in &self.lost_epochs {
+            let message = Message::LossDeclaration(LossDeclaration::create(peer, epoch, signer));
+            outputs.send(peer, PriorityClass::Control, &message);
+        }
         let epoch = self.epochs[self.region.index()].unwrap_or(0);
         let admission = self
             .own_alarm

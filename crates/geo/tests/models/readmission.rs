@@ -42,6 +42,8 @@ enum Variant {
     NoLateDelivery,
     /// It takes it, and ends the hold again.
     RepeatedEnding,
+    /// A declared loss permits verdicts, and leaves the approved epoch valid.
+    NoRetirement,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd)]
@@ -138,6 +140,8 @@ struct State {
     /// The number of the peer's decisions at its alarm.
     final_count: Option<usize>,
     backup_hold_count: usize,
+    /// It is kept until the one declared loss, after which a second rebuild starts from it.
+    backup: Option<Chain>,
     indeterminate: std::ops::Range<usize>,
 }
 
@@ -259,12 +263,13 @@ impl Model for Readmission {
             Action::Resolve(side, sender) => {
                 chains[side].resolve_hold(&previous.chains[sender], self.variant)?
             }
-            Action::Closure(step) => state.apply_closure_step(step)?,
+            Action::Closure(step) => state.apply_closure_step(step, self.variant)?,
             Action::Advance(is_delivered) => {
                 state.phase = match previous.phase {
                     Phase::Running => {
                         chains[RESTORED] = chains[OLD].clone();
                         state.backup_hold_count = chains[OLD].holds.len();
+                        state.backup = self.has_closure.then(|| chains[OLD].clone());
                         Phase::BackedUp
                     }
                     Phase::BackedUp => Phase::Approved,
@@ -274,7 +279,10 @@ impl Model for Readmission {
                         self.rebuild_region(&mut state, is_delivered);
                         Phase::Rebuilt
                     }
-                    Phase::Rebuilt | Phase::Reopened => Phase::Reopened,
+                    Phase::Rebuilt | Phase::Reopened => {
+                        state.backup = None;
+                        Phase::Reopened
+                    }
                 };
             }
         }

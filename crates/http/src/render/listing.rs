@@ -171,6 +171,10 @@ impl Renderer {
             AdminAction::DecideHolds(ref verdict) => {
                 Action::DecideHolds(self.render_verdict(verdict))
             }
+            AdminAction::DeclareLoss { region, ref justification } => Action::DeclareLoss {
+                region: self.get_region_name(region),
+                justification: justification.clone(),
+            },
             AdminAction::ApproveReadmission(_) | AdminAction::ClearShortfalls { .. } => {
                 return None;
             }

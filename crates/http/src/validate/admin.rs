@@ -88,6 +88,10 @@ impl Validator {
                 },
                 justification: validate_justification("justification", verdict.justification)?,
             }),
+            api::AdminAction::DeclareLoss { region, justification } => AdminAction::DeclareLoss {
+                region: self.require_peer("region", region)?,
+                justification: validate_justification("justification", justification)?,
+            },
             api::AdminAction::ResetTime {} => AdminAction::ResetTime,
             api::AdminAction::ActivateProtocolVersion { version } => {
                 AdminAction::ActivateProtocolVersion(validate_new_version(version)?)

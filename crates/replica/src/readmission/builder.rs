@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use zledger_consensus::Entry;
+use zledger_consensus::{Entry, compute_rebuild_term};
 use zledger_state::{CommandResult, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
@@ -13,12 +13,10 @@ use zledger_types::{
 };
 
 use super::require;
-use crate::create_restore_entry;
 
 pub(super) struct BlockBuilder<'a, O> {
     pub ledger: &'a mut Ledger,
     pub outbox: &'a mut O,
-    term: u64,
     /// The packed time of the next blocks, or 0.
     time_ms: u64,
     /// The time epoch that the last repeated reset has started.
@@ -27,13 +25,16 @@ pub(super) struct BlockBuilder<'a, O> {
 }
 
 impl<'a, O: Outbox> BlockBuilder<'a, O> {
-    pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O, last: &Entry, serial: u32) -> Self {
-        let term = create_restore_entry(last, serial, Vec::new(), &[]).term;
-        Self { ledger, outbox, term, time_ms: 0, reset_epoch: None, entries: Vec::new() }
+    pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O) -> Self {
+        Self { ledger, outbox, time_ms: 0, reset_epoch: None, entries: Vec::new() }
     }
 
-    pub fn into_entries(self) -> Vec<Entry> {
-        self.entries
+    /// Returns the entries that follow `last`, the end of the backup.
+    pub fn into_entries(self, last: &Entry) -> Vec<Entry> {
+        let root = self.ledger.get_block_tree().root;
+        let fingerprint = u64::from_le_bytes(*root.0.first_chunk().expect("a hash has 32 bytes"));
+        let term = compute_rebuild_term(last.term, fingerprint);
+        self.entries.into_iter().map(|entry| Entry { term, ..entry }).collect()
     }
 
     pub fn set_time(&mut self, unix_ms: u64) {
@@ -110,7 +111,6 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
     }
 
     fn push_entry(&mut self, payload: Bytes) {
-        let (index, term) = (self.ledger.height(), self.term);
-        self.entries.push(Entry { index, term, payload, ..Entry::default() });
+        self.entries.push(Entry { index: self.ledger.height(), payload, ..Entry::default() });
     }
 }

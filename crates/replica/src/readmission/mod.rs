@@ -10,6 +10,7 @@ mod evidence;
 mod funding;
 mod incoming;
 mod losses;
+mod other_losses;
 mod outcomes;
 mod outgoing;
 
@@ -25,10 +26,12 @@ use zledger_types::{
 };
 
 use self::builder::BlockBuilder;
+pub use self::endings::require_no_closure;
 pub use self::evidence::EvidenceCollector;
 use self::funding::Advances;
 use self::incoming::LostDecisions;
 pub use self::losses::list_lost_writes;
+pub use self::other_losses::require_base_before_loss;
 use self::outcomes::ProvenCredits;
 
 /// The new epoch starts this far above every known head. A peer's mirror can have a later lost
@@ -38,7 +41,7 @@ const HEIGHT_MARGIN: u64 = 1024;
 /// What the region's operator contributes to a readmission.
 #[derive(Clone, Debug)]
 pub struct RebuildOptions {
-    /// The request that every other region has recorded.
+    /// The request that every region with evidence has recorded.
     pub request: ReadmissionRequest,
     /// The operator's credential.
     pub operator: CredentialId,
@@ -50,8 +53,8 @@ pub struct RebuildOptions {
     pub lost_writes: Vec<LostWrite>,
     /// The Unix time. No block gets a later one than this, or than any peer's head.
     pub time_ms: u64,
-    /// See [`create_restore_entry`](crate::create_restore_entry).
-    pub serial: u32,
+    /// The readmissions of other regions that the backup lacks, each region's in their order.
+    pub missed_requests: Vec<ReadmissionRequest>,
 }
 
 /// Iterates over the incoming holds that the lost blocks may have decided, and whose outcome no
@@ -63,7 +66,8 @@ pub fn list_indeterminate_holds(
 }
 
 /// Executes the rebuild blocks on `ledger` and `outbox`, which are at `last`, the end of a backup.
-/// Returns their log entries. `peers` has the complete evidence of each other region.
+/// Returns their log entries. `peers` has the complete evidence of each other region, except those
+/// that all of `peers` have stopped.
 pub fn plan_readmission(
     genesis: &Genesis,
     ledger: &mut Ledger,
@@ -73,35 +77,31 @@ pub fn plan_readmission(
     options: &RebuildOptions,
 ) -> io::Result<Vec<Entry>> {
     let RebuildOptions { request, operator, .. } = options;
-    let others = genesis.region_ids().filter(|&region| region != request.region);
-    require(others.eq(peers.iter().map(|peer| peer.peer)), || {
-        "a readmission needs the evidence of every other region, in their order".to_owned()
-    })?;
     let mut cut = Cut::new(genesis.regions().len());
     for evidence in peers {
         evidence.verify_statement(genesis, request)?;
         evidence.get_statement().cut.iter().for_each(|certified| cut.raise_head(certified));
     }
+    let skipped_regions = other_losses::list_skipped_regions(genesis, request.region, peers)?;
     cut.0[request.region.index()] = None;
-    for CertifiedHead { head, .. } in cut.iter().map(Arc::as_ref) {
-        let epoch = ledger.administration().readmissions.get_epoch(head.region);
-        require(head.get_epoch() == epoch, || {
-            let (name, actual) = (genesis.get_region_name(head.region), head.get_epoch());
-            format!(
-                "the backup has epoch {epoch} of {name}, which is in epoch {actual}; use a later one"
-            )
-        })?;
-    }
-    let time_ms = cut
-        .iter()
-        .map(|certified| get_unix_ms(certified.head.time_ms))
+    let time_ms = (peers.iter().filter_map(|evidence| cut.get_head(evidence.peer)))
+        .map(|head| get_unix_ms(head.time_ms))
         .fold(options.time_ms, u64::min);
 
     let base = ledger.get_view();
     endings::require_base_before_closure(&base, peers)?;
-    let mut builder = BlockBuilder::new(ledger, outbox, last, options.serial);
+    let mut builder = BlockBuilder::new(ledger, outbox);
     builder.push_step(RebuildStep::Begin(request.clone(), *operator))?;
-    record_heads(&mut builder, peers, &cut)?;
+    other_losses::approve_missed_requests(
+        &mut builder,
+        (genesis, &base),
+        &skipped_regions,
+        options,
+    )?;
+    for &region in &skipped_regions {
+        other_losses::stop_skipped_region(&mut builder, region, options)?;
+    }
+    record_heads(&mut builder, genesis, peers, &cut)?;
     endings::abandon_undecided_holds(&mut builder, &base, peers)?;
     let receipts = incoming::record_receipts(&mut builder, genesis, options)?;
     let mut decisions = LostDecisions::new(peers, &receipts, time_ms);
@@ -109,12 +109,13 @@ pub fn plan_readmission(
     outgoing::repeat_holds(&mut builder, peers, &mut advances, &mut decisions)?;
     decisions.repeat_remaining(&mut builder)?;
     builder.set_time(time_ms);
-    let mut channel_batch_counts = vec![0; genesis.regions().len()];
+    let mut channel_batch_counts =
+        Vec::from_iter(base.peers.iter().map(|peer| peer.delivered_hold_batches));
     for evidence in peers {
         let credits = ProvenCredits::new(evidence, peers);
         endings::check_base_decisions(&mut builder, evidence, &base)?;
         incoming::decide_unapplied_holds(&mut builder, evidence, &credits, &receipts, options)?;
-        outgoing::cancel_unsent_holds(&mut builder, evidence)?;
+        outgoing::cancel_unsent_holds(&mut builder, evidence.peer, evidence.received_holds.iter())?;
         channel_batch_counts[evidence.peer.index()] = evidence.get_summary().holds.size;
     }
     // A signing point closes the channel batches of all channels, so none may come earlier.
@@ -127,22 +128,33 @@ pub fn plan_readmission(
         peers.iter().map(|peer| peer.get_statement().known_height).max().unwrap_or(0);
     builder.pad_to_height(known_height.max(request.base.size) + HEIGHT_MARGIN)?;
     builder.push_step(RebuildStep::Complete(channel_batch_counts))?;
-    Ok(builder.into_entries())
+    Ok(builder.into_entries(last))
 }
 
 /// Records the heads in `cut`, which cover every delivery of the rebuild, and their member sets.
 fn record_heads(
     builder: &mut BlockBuilder<'_, impl Outbox>,
+    genesis: &Genesis,
     peers: &[EvidenceCollector],
     cut: &Cut,
 ) -> io::Result<()> {
-    for endorsed in peers.iter().flat_map(|peer| peer.get_statement().members.list_endorsed()) {
+    // A later set may not have reached its region's gateway, which would take it for a rollback.
+    let sets = peers.iter().flat_map(|peer| peer.get_statement().members.list_endorsed());
+    for endorsed in sets.filter(|it| it.set.height <= cut.get_height(it.set.region)) {
         let membership = builder.ledger.get_view().membership;
         if membership.history.get_chain(endorsed.set.region).len() <= endorsed.set.number as usize {
             builder.push_control(Control::RecordMemberSet(endorsed.clone()))?;
         }
     }
-    cut.iter().try_for_each(|head| {
+    let has_evidence =
+        |head: &&Arc<CertifiedHead>| peers.iter().any(|it| it.peer == head.head.region);
+    cut.iter().filter(has_evidence).try_for_each(|head| {
+        let (region, actual) = (head.head.region, head.head.get_epoch());
+        let epoch = builder.ledger.administration().readmissions.get_epoch(region);
+        require(epoch == actual, || {
+            let name = genesis.get_region_name(region);
+            format!("the backup has epoch {epoch} of {name}, which is in epoch {actual}")
+        })?;
         let dependencies = cut.iter().filter(|other| *other != head).cloned().collect();
         builder.push_control(Control::RecordHeads { head: head.clone(), dependencies })
     })

@@ -84,6 +84,9 @@ impl<'a> ProvenCredits<'a> {
 fn find_certified_end(evidence: &EvidenceCollector, head: &Head) -> Option<u64> {
     let (side, sequences) =
         (head.channels.get(evidence.peer.index())?, evidence.get_unapplied_sequences());
+    // The head's tallies can include holds that the source has lost since.
+    let source_epoch = head.find_epoch_start(evidence.peer).map_or(0, |start| start.epoch);
+    (source_epoch == evidence.get_head().get_epoch()).then_some(())?;
     (sequences.start < side.decided_count && side.decided_count <= sequences.end).then_some(())?;
     let mut expected = evidence.sum_known_credits()?;
     for (hold, _) in evidence.list_sent_holds(sequences.start..side.decided_count) {

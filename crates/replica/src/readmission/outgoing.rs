@@ -5,8 +5,8 @@ use std::io;
 use zledger_state::Outbox;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Command, Control, HoldBatch, LinkState, NumberedHold, Reason, RebuildStep, Request, Stream,
-    Transfer, get_unix_ms,
+    Command, Control, HoldBatch, LinkState, NumberedHold, Reason, RebuildStep, RegionId, Request,
+    Stream, Transfer, get_unix_ms,
 };
 
 use super::{Advances, BlockBuilder, EvidenceCollector, LostDecisions, require_agreement};
@@ -81,16 +81,15 @@ pub(super) fn repeat_holds(
 }
 
 /// Ends the holds outside the tree that the lost blocks did or may have cancelled: those that the
-/// peer received as cancelled, and those that it never decided.
-pub(super) fn cancel_unsent_holds(
+/// peer has `received` as cancelled, and those that it never decided.
+pub(super) fn cancel_unsent_holds<'a>(
     builder: &mut BlockBuilder<'_, impl Outbox>,
-    evidence: &EvidenceCollector,
+    peer: RegionId,
+    mut received: impl Iterator<Item = &'a HoldBatch>,
 ) -> io::Result<()> {
-    let peer = evidence.peer;
     builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Holds))?;
     builder.push_control(Control::SetHeadConfirmed(peer, true))?;
     let view = builder.ledger.get_view().channels.swap_remove(peer.index()).cancellations;
-    let mut received = evidence.received_holds.iter();
     for index in view.unsent_channel_batches {
         let own =
             HoldBatch::decode(&builder.outbox.read_channel_batch(peer, Stream::Holds, index)?)?;

@@ -170,10 +170,21 @@ impl Fixture {
             (&self.peer.traffic.received_outcomes, zledger_merkle::Frontier::default());
         applied.iter().for_each(|batch| received_outcomes.push(batch.compute_hash()));
         let streamed_count = applied.last().map_or(0, OutcomeBatch::get_end);
+        // A replica that serves evidence can be ahead of its region's certified head.
+        let mut members = view.membership.history.clone();
+        let first = members.get_latest(FRA).clone();
+        let set = MemberSet {
+            number: 1,
+            previous: first.compute_link(),
+            height: view.height + 1,
+            ..first
+        };
+        let signatures = vec![self.peer.signer.sign(set.compute_hash())];
+        members.insert(&Arc::new(EndorsedMemberSet { set, signatures })).unwrap();
         let statement = ChannelStatement {
             known_height: cut.get_height(SG),
             cut,
-            members: view.membership.history.clone(),
+            members,
             delivered_hold_batches: view.peers[SG.index()].delivered_hold_batches,
             received_outcomes: received_outcomes.head(),
             sendable_count: channel.cancellations.sendable_count,
@@ -212,7 +223,7 @@ impl Fixture {
             receipts: Vec::new(),
             lost_writes: Vec::new(),
             time_ms: 2000,
-            serial: 1,
+            missed_requests: Vec::new(),
         };
         let (Chain { ledger, outbox, .. }, last) = (backup, Entry::default());
         Ok((plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options)?, peers))
@@ -341,4 +352,14 @@ fn backup_whose_decision_contradicts_a_final_outcome_is_refused() {
     let mut backup = std::mem::replace(&mut fixture.lost, Chain::new(&fixture.genesis, SG));
     let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
     assert!(error.contains("disagree on the outcome of its hold 0"), "{error}");
+}
+
+/// The new epoch would send that set to its region, whose gateway may not know it yet.
+#[test]
+fn member_set_above_the_certified_head_is_not_recorded() {
+    let mut fixture = Fixture::new(&[&create_payment(1, 1, 1)]);
+    let mut backup = Chain::new(&fixture.genesis, SG);
+    let (_, [evidence]) = fixture.plan_rebuild(&mut backup, Some(HoldVerdict::Deliver)).unwrap();
+    assert_eq!(evidence.get_statement().members.get_latest(FRA).number, 1);
+    assert_eq!(backup.ledger.get_view().membership.history.get_latest(FRA).number, 0);
 }

@@ -25,56 +25,52 @@ const MAX_PAGE_WEIGHT: usize = 32_768;
 const MAX_PAGE_CHANNEL_BATCH_COUNT: usize = 1024;
 
 impl<P: Ports> Service<P> {
-    /// Refuses an approval while this region has contact with the lost one, which the approval
-    /// would cut off for good. The recorded mode covers a leader that has no measurement yet.
+    /// Refuses an approval or a declared loss while this region has contact with the lost one, which
+    /// either would cut off. The recorded mode covers a leader that has no measurement yet.
     pub(super) fn check_approval(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let Some(AdminAction::ApproveReadmission(request)) = Request::find_sole_action(requests)
-        else {
-            return Ok(());
+        let (view, genesis) = (self.context.history.get_view(), &self.context.genesis);
+        let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
+        let lost_region = match Request::find_sole_action(requests) {
+            Some(AdminAction::ApproveReadmission(request))
+                if request.epoch > view.administration.readmissions.get_epoch(request.region) =>
+            {
+                if has_alarm(self.context.region()) {
+                    return Err(ServiceError::Unsupported(format!(
+                        "an alarm has stopped {} too, so its records are no evidence; approve the \
+                         request in the other regions",
+                        genesis.get_region_name(self.context.region())
+                    )));
+                }
+                request.region
+            }
+            Some(&AdminAction::DeclareLoss { region, .. }) if !has_alarm(region) => region,
+            _ => return Ok(()),
         };
-        let is_new =
-            request.epoch > self.get_administration().readmissions.get_epoch(request.region);
-        // A stopped region gives no usable evidence, so no rebuild could follow the approval.
-        let view = self.context.history.get_view();
-        let is_stopped = |region: &RegionId| view.peers[region.index()].alarm.is_some();
-        let mut others = self.context.genesis.region_ids().filter(|&it| it != request.region);
-        if let Some(stopped) = others.find(is_stopped).filter(|_| is_new) {
-            return Err(ServiceError::Unsupported(format!(
-                "an alarm has stopped {} too, and a readmission needs the intact history of every \
-                 other region; end the open holds with `zledger admin decide-holds`",
-                self.context.genesis.get_region_name(stopped)
-            )));
-        }
         let has_contact = |link: &LinkStatus| {
             link.state.get_send_limit().is_none()
                 || link.rtt_ms.or(link.detour.and_then(|detour| detour.rtt_ms)).is_some()
         };
         let links = self.get_status().links;
-        if is_new && links.iter().any(|link| link.region == request.region && has_contact(link)) {
+        if links.iter().any(|link| link.region == lost_region && has_contact(link)) {
             return Err(ServiceError::Unavailable(format!(
-                "{} has answered within silence_timeout_ms; stop every replica of that region \
-                 before the approval of its readmission",
-                self.context.genesis.get_region_name(request.region)
+                "{} has answered within silence_timeout_ms; stop every replica of that region first",
+                genesis.get_region_name(lost_region)
             )));
         }
         Ok(())
     }
 
     /// Reads evidence about `region`. It exists from the approval of that region's readmission
-    /// until the first head of its new epoch.
+    /// until the first head of its new epoch, or a declared loss. Blocks are always served, for the
+    /// request's checks.
     pub async fn read_channel_evidence(
         &self,
         region: RegionId,
         query: EvidenceQuery,
     ) -> Result<EvidencePage, ServiceError> {
         self.wait_until_current().await?;
-        if !self.context.history.get_view().is_channel_closed(region) {
-            let get_name = |region| self.context.genesis.get_region_name(region);
-            return Err(ServiceError::NotFound(format!(
-                "{} has approved no readmission of {} that is still pending",
-                get_name(self.context.region()),
-                get_name(region)
-            )));
+        if !matches!(query, EvidenceQuery::Blocks(_)) {
+            self.require_pending_approval(region)?;
         }
         match query {
             EvidenceQuery::Statement => self.read_channel_statement(region).await,
@@ -94,6 +90,20 @@ impl<P: Ports> Service<P> {
         }
     }
 
+    fn require_pending_approval(&self, region: RegionId) -> Result<(), ServiceError> {
+        let view = self.context.history.get_view();
+        let [own, name] =
+            [self.context.region(), region].map(|it| self.context.genesis.get_region_name(it));
+        let cause = if !view.is_channel_closed(region) {
+            format!("{own} has approved no readmission of {name} that is still pending")
+        } else if view.peers[region.index()].alarm.is_some() {
+            format!("{own} has declared {name} lost since its approval; request a new epoch")
+        } else {
+            return Ok(());
+        };
+        Err(ServiceError::NotFound(cause))
+    }
+
     async fn read_channel_statement(&self, region: RegionId) -> Result<EvidencePage, ServiceError> {
         let (own_region, history) = (self.context.region(), &self.context.history);
         let leader = Address { region: own_region, replica: self.get_leader() };
@@ -106,6 +116,10 @@ impl<P: Ports> Service<P> {
             CallResult::CertifiedCut(cut)
                 if approval
                     .is_some_and(|approval| approval.height <= cut.get_height(own_region))
+                    && (0..).map(RegionId).zip(&view.peers).all(|(other, peer)| {
+                        let channel = cut.get_channel(own_region, other);
+                        channel.is_some_and(|channel| channel.is_stopped == peer.alarm.is_some())
+                    })
                     && cut.get_channel(own_region, region).is_some_and(|channel| {
                         channel.holds.size == cancellations.unsent_channel_batches.start
                     }) =>

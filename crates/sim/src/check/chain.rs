@@ -318,7 +318,11 @@ impl Checker {
             fail!(Acknowledgement, "{key:?} is at both {first:?} and {position:?}");
         }
         match request {
-            Request::Issue(_) | Request::Redeem(_) if self.rebuild.is_some() => Ok(()),
+            Request::Issue(_) | Request::Redeem(_) | Request::Administer(_)
+                if self.rebuild.is_some() =>
+            {
+                Ok(())
+            }
             _ => self.check_attempted(region, key),
         }
     }

@@ -108,7 +108,7 @@ impl Checker {
             }
         }
         // The totals then omit the destination, or treat those endings as its decisions.
-        if self.has_undecided_endings(cut) {
+        if self.has_undecided_endings(cut) || self.has_skipped_lost_head(cut) {
             let result = cut.reconcile();
             require!(result.is_ok(), Conservation, "checkpoint {number} has {result:?}");
             return Ok(());

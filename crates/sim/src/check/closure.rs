@@ -57,10 +57,10 @@ impl Checker {
     pub fn may_close_channel(&self, region: RegionId) -> bool {
         let chain = &self.chains[region.index()];
         // A leader can have yet to execute an approval.
-        let is_pending = |&(peer, _): &(RegionId, u32)| chain.closed_regions.contains(&peer);
+        let is_pending = |peer| chain.closed_regions.contains(&peer);
         self.is_rolled_back(region)
             || !chain.stopped_regions.is_empty()
-            || self.rolled_back_epochs.iter().any(is_pending)
+            || self.list_accused_regions().any(is_pending)
     }
 
     pub fn is_rolled_back(&self, region: RegionId) -> bool {
@@ -68,8 +68,12 @@ impl Checker {
     }
 
     /// Returns a verdict that releases the lost credits, unless it would contradict the backup.
-    pub fn create_verdict(&self, source: RegionId) -> Option<ChannelVerdict> {
-        let RolledBackChain { region, base_height } = self.rolled_back?;
+    pub fn create_verdict(
+        &self,
+        source: RegionId,
+        backup: &RegionBackup,
+    ) -> Option<ChannelVerdict> {
+        let (region, base_height) = (backup.region, backup.get_entries().len() as u64);
         let holds = &self.channels[source.index()][region.index()].holds;
         let decided = || holds.iter().filter(|it| it.resolution.is_none() && it.decision.is_some());
         let is_in_base = |hold: &Hold| hold.decision.is_some_and(|at| at.height <= base_height);
@@ -98,7 +102,7 @@ impl Checker {
         }
     }
 
-    /// Only a peer's rollback justifies these commands, even if execution ignores them.
+    /// Only a peer's rollback or declared loss justifies these commands, even if execution ignores them.
     pub(super) fn check_closure_command(&self, region: RegionId, command: &Command) -> Verdict {
         let peer = match command {
             Command::DeliverFinalOutcomes(certified, ..)
@@ -108,9 +112,9 @@ impl Checker {
             _ => return Ok(()),
         };
         require!(
-            self.rolled_back_epochs.iter().any(|&(rolled_back, _)| rolled_back == peer),
+            self.list_accused_regions().any(|accused| accused == peer),
             Stability,
-            "region {region} committed {command:?}, but region {peer} was never rolled back"
+            "region {region} committed {command:?}, but region {peer} was never rolled back or declared lost"
         );
         Ok(())
     }
@@ -133,6 +137,25 @@ impl Checker {
         require!(is_expected, Stability, "region {region} raised {alarm:?}");
         chain.stopped_regions.insert(alarm.region);
         Ok(true)
+    }
+
+    /// Returns whether each of `peers` has an alarm about `region`.
+    pub fn have_stopped(&self, peers: &[RegionId], region: RegionId) -> bool {
+        peers.iter().all(|peer| self.chains[peer.index()].stopped_regions.contains(&region))
+    }
+
+    pub(super) fn declare_loss(&mut self, recorder: RegionId, region: RegionId) {
+        let chain = &mut self.chains[recorder.index()];
+        chain.stopped_regions.insert(region);
+        self.coverage.count_if(chain.closed_regions.contains(&region), Counter::ApprovalRetired);
+        if !self.declared_regions.contains(&region) {
+            self.declared_regions.push(region);
+        }
+    }
+
+    /// Iterates over the regions that have had an alarm, with repetitions.
+    fn list_accused_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.rolled_back_epochs.iter().map(|it| it.0).chain(self.declared_regions.iter().copied())
     }
 
     pub(super) fn record_verdict(
@@ -235,7 +258,7 @@ impl Checker {
 
     /// Returns whether `cut` has endings that its head of their destination precedes.
     pub(super) fn has_undecided_endings(&self, cut: &Cut) -> bool {
-        let pairs = self.rolled_back_epochs.iter().flat_map(|&(destination, _)| {
+        let pairs = self.list_accused_regions().flat_map(|destination| {
             self.genesis.region_ids().map(move |source| (source, destination))
         });
         pairs.into_iter().any(|(source, destination)| {

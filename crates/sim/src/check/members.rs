@@ -45,6 +45,7 @@ impl Checker {
                 }
                 chain.record_epoch(request.region, request.epoch);
             }
+            &AdminAction::DeclareLoss { region: lost, .. } => self.declare_loss(region, lost),
             AdminAction::DecideHolds(verdict) => self.record_verdict(region, verdict)?,
             _ => {}
         }

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use zledger_consensus::Entry;
 use zledger_types::{
     Currency, Cut, EpochStart, HoldDecision, Membership, Outcome, OutcomeBatch, Position,
-    ProtocolVersion, RebuildStep, RegionId, Request, RequestKey, Shortfall,
+    ProtocolVersion, ReadmissionRequest, RebuildStep, RegionId, Request, RequestKey, Shortfall,
 };
 
 use super::chain::Chain;
@@ -37,6 +37,8 @@ impl RegionBackup {
 pub(super) struct LostHistory {
     region: RegionId,
     lost_heights: RangeInclusive<u64>,
+    /// A region that was lost too, and its epoch that was rebuilt without this one's evidence.
+    skipping_epoch: Option<(RegionId, u32)>,
     chain: Chain,
     /// Indexed by source, then by destination.
     channels: Vec<Vec<Channel>>,
@@ -71,6 +73,13 @@ impl Checker {
         old.get_current() == new.get_current() && old.pending == new.pending
     }
 
+    /// Returns whether each of `peers` has recorded `request`.
+    pub fn have_recorded(&self, peers: &[RegionId], request: &ReadmissionRequest) -> bool {
+        let get_epoch =
+            |peer: &RegionId| self.chains[peer.index()].approved_epochs[request.region.index()];
+        peers.iter().all(|peer| get_epoch(peer) >= request.epoch)
+    }
+
     /// Returns the highest epoch of `region` that every other region has recorded.
     pub fn get_approved_epoch(&self, region: RegionId) -> u32 {
         let peers = self.genesis.region_ids().filter(|&peer| peer != region);
@@ -97,16 +106,27 @@ impl Checker {
         Ok(is_new)
     }
 
-    /// Rolls the region back to `backup`, and executes the rest of `entries`.
-    pub fn check_rebuild(&mut self, backup: RegionBackup, entries: &[Entry]) -> Verdict {
+    /// Rolls the region back to `backup`, and executes the rest of `entries`, which start `epoch`.
+    /// `skipped` is the backup of a region that is lost too, and is rebuilt next.
+    pub fn check_rebuild(
+        &mut self,
+        (backup, epoch): (RegionBackup, u32),
+        skipped: Option<&RegionBackup>,
+        entries: &[Entry],
+    ) -> Verdict {
         let region = backup.region;
         let initial_supply = compute_supply(&backup.chain);
         let lost = self.roll_back(backup);
+        if let Some(skipped) = skipped {
+            self.skip_lost_region(skipped, (region, epoch), &lost);
+        }
         self.rebuild = Some(Rebuild::default());
         entries.iter().try_for_each(|entry| self.check_entry(region, entry))?;
         let rebuild = self.rebuild.take().expect("no step removes it");
         require!(rebuild.is_complete, Liveness, "the rebuild of region {region} has no end");
-        for peer in self.genesis.region_ids() {
+        for peer in
+            self.genesis.region_ids().filter(|&peer| skipped.is_none_or(|it| it.region != peer))
+        {
             self.check_rebuilt_holds(&lost, peer)?;
             self.check_rebuilt_decisions(&lost, peer, &rebuild.decisions)?;
         }
@@ -115,8 +135,54 @@ impl Checker {
         self.coverage.count_if(!self.lost_histories.is_empty(), Counter::SecondReadmission);
         let last_height = (self.get_height(region) - 1).min(*lost.lost_heights.end());
         let lost_heights = *lost.lost_heights.start()..=last_height;
-        self.lost_histories.push(LostHistory { lost_heights, ..lost });
+        let is_same = |it: &&mut LostHistory| {
+            (it.region, &it.lost_heights) == (region, &lost.lost_heights)
+                && it.skipping_epoch.is_some()
+        };
+        match self.lost_histories.iter_mut().find(is_same) {
+            Some(skipped) => skipped.lost_heights = lost_heights,
+            None => self.lost_histories.push(LostHistory { lost_heights, ..lost }),
+        }
         Ok(())
+    }
+
+    /// Removes what only the lost blocks of two regions knew: their traffic with each other, and
+    /// the checkpoints that no other region has committed. `first` is rolled back already.
+    fn skip_lost_region(
+        &mut self,
+        skipped: &RegionBackup,
+        first: (RegionId, u32),
+        lost: &LostHistory,
+    ) {
+        let (region, base_height) = (skipped.region, skipped.chain.balances.height);
+        self.lost_histories.push(LostHistory {
+            region,
+            lost_heights: base_height + 1..=self.get_height(region),
+            skipping_epoch: Some(first),
+            chain: self.chains[region.index()].clone(),
+            channels: lost.channels.clone(),
+        });
+        let channel = &mut self.channels[first.0.index()][region.index()];
+        channel.awaiting_rebuild.clear();
+        for hold in channel.holds.iter_mut().filter(|hold| hold.resolution.is_none()) {
+            hold.decision.take_if(|position| position.height > base_height);
+        }
+        let others = self.genesis.region_ids().filter(|&other| other != region);
+        let chains = others.map(|other| &self.chains[other.index()]).chain([&skipped.chain]);
+        let count = chains.map(|chain| chain.checkpoint_tree.size()).max().unwrap_or(0);
+        // In a larger ledger, each majority has a region that survives.
+        if self.chains.len() == 3 {
+            self.checkpoints.truncate(count as usize);
+        }
+        self.coverage.count(Counter::RegionSkipped);
+    }
+
+    /// Returns whether `cut` has a lost head, and a head of an epoch that was rebuilt without it.
+    pub(super) fn has_skipped_lost_head(&self, cut: &Cut) -> bool {
+        let histories = self.genesis.region_ids().filter_map(|it| self.find_lost_history(cut, it));
+        (histories.filter_map(|history| history.skipping_epoch)).any(|(region, epoch)| {
+            cut.get_head(region).is_some_and(|head| head.get_epoch() >= epoch)
+        })
     }
 
     pub(super) fn apply_rebuild_step(&mut self, region: RegionId, step: &RebuildStep) -> Verdict {
@@ -208,6 +274,7 @@ impl Checker {
         let lost = LostHistory {
             region,
             lost_heights: base_height + 1..=self.get_height(region),
+            skipping_epoch: None,
             chain: std::mem::replace(
                 &mut self.chains[index],
                 Chain { was_restored: true, ..chain },

@@ -71,6 +71,10 @@ pub(crate) fn apply_command(
             require(is_valid, Reason::InvalidCommand)?;
             next.recovery_quorum = voter_count;
         }
+        AdminAction::DeclareLoss { region, justification } => {
+            context.list_peers(Some(*region))?;
+            require(is_valid_justification(justification), Reason::InvalidCommand)?;
+        }
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
             next.time_epoch += 1;

@@ -38,18 +38,25 @@ pub(crate) fn apply_rebuild_step(
             readmissions.abandoned_counts.insert(peer, count);
         }
         RebuildStep::DecideHolds(decision) => {
-            readmissions.records.last_mut()?.decisions.push(decision.clone())
+            find_latest(readmissions, context.region)?.decisions.push(decision.clone())
         }
         RebuildStep::RecordShortfalls(shortfalls) => {
             add_shortfalls(readmissions, shortfalls.iter())
         }
         RebuildStep::Complete(channel_batch_counts) => {
             (channel_batch_counts.len() == context.genesis.regions().len()).then_some(())?;
-            readmissions.records.last_mut()?.start_height = context.height;
+            find_latest(readmissions, context.region)?.start_height = context.height;
             (readmissions.is_rebuilding, readmissions.dictated_outcomes) = (false, None);
         }
     }
     Some(())
+}
+
+fn find_latest(
+    readmissions: &mut Readmissions,
+    region: RegionId,
+) -> Option<&mut ReadmissionRecord> {
+    readmissions.records.iter_mut().rfind(|record| record.request.region == region)
 }
 
 pub(super) fn record_request(
@@ -61,9 +68,7 @@ pub(super) fn record_request(
     let is_valid = request.region.index() < context.genesis.regions().len()
         && is_valid_justification(&request.attestation);
     require(is_valid, Reason::InvalidCommand)?;
-    let latest =
-        readmissions.records.iter_mut().rfind(|record| record.request.region == request.region);
-    if let Some(record) = latest
+    if let Some(record) = find_latest(readmissions, request.region)
         && record.is_adopted()
         && (record.request.epoch, record.request.base) == (request.epoch, request.base)
     {

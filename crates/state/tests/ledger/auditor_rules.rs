@@ -245,7 +245,7 @@ fn random_commands_have_the_same_results_and_effects() {
             "applied invalid_command",
         ),
         ("SetDetour ApproveReadmission ClearShortfalls DecideHolds", "applied invalid_command"),
-        ("SetRecoveryQuorum", "applied invalid_command"),
+        ("SetRecoveryQuorum DeclareLoss", "applied invalid_command"),
         ("AddLearner Promote Remove RotateKey", "applied invalid_command credential_revoked"),
         ("IssueCredential RecordInitialCredentials", "applied invalid_command role_mismatch"),
         ("IssueCredential RecordInitialCredentials RevokeCredential", "applied self_revocation"),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Control, Currency, Event, ExportedBlock, Genesis, Outcome, Reason, RebuildStep, Receipt,
-    RegionId, Request, Transfer,
+    AdminAction, Control, Currency, Event, ExportedBlock, Genesis, Outcome, Reason, RebuildStep,
+    Receipt, RegionId, Request, Transfer,
 };
 
 use super::Machine;
@@ -76,7 +76,8 @@ impl Machine {
         Ok(())
     }
 
-    /// A rebuild repeats only what crossed a link, whatever the status of the account is.
+    /// A rebuild repeats only what crossed a link, whatever the status of the account is. It also
+    /// records the other regions' losses and readmissions.
     pub(super) fn repeat_request(
         &mut self,
         genesis: &Genesis,
@@ -89,6 +90,10 @@ impl Machine {
             | Request::Cancel(_)
             | Request::Issue(_)
             | Request::Redeem(_) => true,
+            Request::Administer(command) => matches!(
+                command.action,
+                AdminAction::ApproveReadmission(_) | AdminAction::DeclareLoss { .. }
+            ),
             _ => false,
         };
         require_rule(is_allowed, || "a rebuild has no such request".into())?;

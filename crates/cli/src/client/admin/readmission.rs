@@ -1,6 +1,7 @@
-//! `zledger admin approve-readmission`, `readmissions`, `clear-shortfalls` and `decide-holds`.
+//! `zledger admin approve-readmission`, `readmissions`, `clear-shortfalls`, `declare-loss` and
+//! `decide-holds`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -37,6 +38,16 @@ pub enum Command {
         #[arg(long, value_name = "TEXT")]
         justification: String,
     },
+    /// Stop the channels with a lost region in the other regions, so that `decide-holds` can end
+    /// their holds. It withdraws an approved readmission, and only a new one reopens the channels
+    DeclareLoss {
+        /// The lost region
+        #[arg(value_name = "REGION")]
+        lost_region: String,
+        /// The reason, which the chains record
+        #[arg(long, value_name = "TEXT")]
+        justification: String,
+    },
     /// End the open holds of the one --region on a channel that an alarm has stopped, where no
     /// evidence decides them. This cannot be undone, so prefer a readmission
     DecideHolds {
@@ -64,7 +75,17 @@ pub enum Ending {
 
 pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
     match command {
-        Command::ApproveReadmission { file } => approve_request(administrator, &file).await,
+        Command::ApproveReadmission { file } => {
+            let request: ReadmissionRequest = zledger_config::read_json(&file)?;
+            let region = request.region.clone();
+            let action = AdminAction::ApproveReadmission(request);
+            apply_in_other_regions(administrator, region.as_str(), action).await
+        }
+        Command::DeclareLoss { lost_region, justification } => {
+            let region = lost_region.as_str().into();
+            let action = AdminAction::DeclareLoss { region, justification };
+            apply_in_other_regions(administrator, &lost_region, action).await
+        }
         Command::Readmissions => print_readmissions(&administrator).await,
         Command::ClearShortfalls { transfers, justification } => {
             ensure!(administrator.regions.len() == 1, "name one region with --region");
@@ -108,14 +129,21 @@ fn parse_key(text: &str) -> Result<TransferKey> {
     Ok(TransferKey { bank: bank.parse()?, id: id.parse()? })
 }
 
-async fn approve_request(mut administrator: Administrator, path: &Path) -> Result<()> {
-    let request: ReadmissionRequest = zledger_config::read_json(path)?;
-    let (lost_region, session) = (request.region.as_str(), &administrator.session);
+/// Sends `action`, which cuts `lost_region` off, unless one of that region's replicas answers.
+async fn apply_in_other_regions(
+    mut administrator: Administrator,
+    lost_region: &str,
+    action: AdminAction,
+) -> Result<()> {
+    let session = &administrator.session;
     let urls = (session.config.regions.get(lost_region))
-        .with_context(|| format!("the cluster file lacks the request's region {lost_region:?}"))?;
+        .with_context(|| format!("the cluster file lacks the region {lost_region:?}"))?;
     administrator.regions.retain(|region| region != lost_region);
-    ensure!(!administrator.regions.is_empty(), "{lost_region} cannot approve its own request");
-    // The approving region sees only a leader. This also finds a minority that is running.
+    ensure!(
+        !administrator.regions.is_empty(),
+        "the command is for the regions other than {lost_region}"
+    );
+    // Another region sees only a leader. This also finds a minority that is running.
     let client = session.client.with_timeout(PROBE_TIMEOUT).with_retries(false);
     let require_stopped = async |index| {
         ensure!(
@@ -126,7 +154,7 @@ async fn approve_request(mut administrator: Administrator, path: &Path) -> Resul
         Ok(())
     };
     try_join_all((0..urls.len()).map(require_stopped)).await?;
-    administrator.apply_action(AdminAction::ApproveReadmission(request)).await
+    administrator.apply_action(action).await
 }
 
 async fn print_readmissions(administrator: &Administrator) -> Result<()> {

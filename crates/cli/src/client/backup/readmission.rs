@@ -1,14 +1,34 @@
 //! `zledger backup request-readmission` and `zledger backup readmit`.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
-use zledger_backup::{Progress, ReadmissionOptions, prepare_readmission, request_readmission};
+use zledger_backup::{
+    Archive, Progress, ReadmissionOptions, RequestOptions, prepare_readmission, request_readmission,
+};
+use zledger_iso20022::SavedReport;
 use zledger_types::{HoldVerdict, LostWrite};
 
 use super::{OperatorBackup, Options, Report, format_clearance, run_to_completion, warn_of_loss};
+
+/// The arguments of `zledger backup request-readmission`.
+#[derive(Args)]
+pub struct RequestArguments {
+    /// The backup's directory, which receives the request
+    directory: PathBuf,
+    /// Your statement that every old replica has stopped for good, which every chain records
+    #[arg(long, value_name = "TEXT")]
+    attestation: String,
+    /// Go on without this region, which is lost too, and which the remaining ones have stopped
+    #[arg(long = "skip-region", value_name = "NAME")]
+    skipped_regions: Vec<String>,
+    /// The backup of a skipped region. The command fails if that region must be readmitted first
+    #[arg(long = "other-backup", value_name = "DIRECTORY", requires = "skipped_regions")]
+    other_backups: Vec<PathBuf>,
+}
 
 /// The arguments of `zledger backup readmit`.
 #[derive(Args)]
@@ -18,6 +38,9 @@ pub struct Arguments {
     /// State that these replicas are stopped and stay so, as for `check`
     #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
     stopped_replicas: Vec<u8>,
+    /// Go on without this region, as in the request
+    #[arg(long = "skip-region", value_name = "NAME")]
+    skipped_regions: Vec<String>,
     /// How to end the incoming holds that the lost blocks may have decided. Without it, the command
     /// lists them and fails
     #[arg(long, value_name = "VERDICT", requires = "justification")]
@@ -25,10 +48,10 @@ pub struct Arguments {
     /// The reason for that verdict, which the chain records
     #[arg(long, value_name = "TEXT", requires = "indeterminate")]
     justification: Option<String>,
-    /// A file of saved JSON replies with receipts of lost blocks. A receipt of an indeterminate
-    /// hold's outcome or return overrides the verdict, one of a revocation is repeated, and the
-    /// other writes are listed as lost
-    #[arg(long, value_name = "FILE")]
+    /// Saved JSON replies, a pacs.002 or a camt.029, or a directory of such files. A receipt of an
+    /// indeterminate hold's outcome or return overrides the verdict, one of a revocation is
+    /// repeated, and the other writes are listed as lost
+    #[arg(long, value_name = "PATH")]
     receipts: Vec<PathBuf>,
 }
 
@@ -42,18 +65,19 @@ enum Verdict {
 
 pub fn write_request(
     options: &Options,
-    directory: &Path,
-    attestation: String,
+    RequestArguments { directory, attestation, skipped_regions, other_backups }: RequestArguments,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let OperatorBackup { session, genesis, archive, replicas, .. } =
-        OperatorBackup::open(options, directory)?;
+        OperatorBackup::open(options, &directory)?;
+    let other_backups = other_backups.iter().map(|directory| Archive::open(directory, &genesis));
+    let other_backups = other_backups.collect::<Result<_>>()?;
     let (request, path) = run_to_completion(request_readmission(
         &archive,
         &genesis,
         &session.client,
         &replicas,
-        attestation,
+        RequestOptions { attestation, skipped_regions, other_backups },
         progress,
     ))?;
     let text = format!(
@@ -83,6 +107,7 @@ pub fn write_rebuild(
     let options = ReadmissionOptions {
         operator,
         stopped_replicas: arguments.stopped_replicas,
+        skipped_regions: arguments.skipped_regions,
         decision: verdict.zip(arguments.justification),
         receipts,
     };
@@ -116,14 +141,25 @@ pub fn write_rebuild(
     Ok((json!(report), text))
 }
 
-/// Returns the receipts in the JSON replies at `path`. The plan verifies them.
+/// Returns the receipts in the file at `path`, or in all files below that directory. The plan
+/// verifies them.
 fn load_receipts(path: &Path) -> Result<Vec<String>> {
     let load = || {
-        let (bytes, mut receipts) = (std::fs::read(path)?, Vec::new());
-        for reply in serde_json::Deserializer::from_slice(&bytes).into_iter() {
-            collect_receipts("", &reply?, &mut receipts)?;
+        if path.is_dir() {
+            let receipts = fs::read_dir(path)?.map(|entry| load_receipts(&entry?.path()));
+            return Ok(receipts.collect::<Result<Vec<_>>>()?.concat());
         }
-        ensure!(!receipts.is_empty(), "the file has no field `receipt` or `receipts`");
+        let (bytes, mut receipts) = (fs::read(path)?, Vec::new());
+        let content = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        if content.trim_ascii_start().starts_with(b"<") {
+            let report = SavedReport::parse(&bytes).context("expected a pacs.002 or camt.029")?;
+            collect_receipts("", &json!(report.summary.to_batch_reply()?), &mut receipts)?;
+        } else {
+            for reply in serde_json::Deserializer::from_slice(content).into_iter() {
+                collect_receipts("", &reply?, &mut receipts)?;
+            }
+        }
+        ensure!(!receipts.is_empty(), "the file has no field `receipt`, `receipts` or `Receipt`");
         Ok(receipts)
     };
     load().with_context(|| format!("cannot read the receipts in {}", path.display()))

@@ -3,7 +3,9 @@
 use zledger_client::api::{Checkpoint, OutcomeStatus, TransferRequest};
 
 use super::back_up;
-use super::drill::{APPROVE, REQUEST, WATCH, audit_epoch, readmit_region, reconcile};
+use super::drill::{
+    APPROVE, REQUEST, WATCH, audit_epoch, readmit_region, reconcile, write_unchecked_request,
+};
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 const FROM_DISK: &str = "--from-disk replicas/sg-0/server.toml";
@@ -80,7 +82,10 @@ async fn rolled_back_region_is_readmitted_from_the_common_prefix_of_its_disk() {
         cluster.run_json(&format!("backup create backup {FROM_DISK}{arguments}")).await;
     };
     replace_backup("").await;
-    cluster.run_json(REQUEST).await;
+    let early_refusal = cluster.run_failing(REQUEST).await;
+    assert!(early_refusal.contains("--last-height "), "{early_refusal}");
+    assert!(!cluster.get_directory().join("backup/readmission-request.json").exists());
+    write_unchecked_request(&cluster).await;
     cluster.run_json(APPROVE).await;
     let refusal = cluster.run_failing(super::drill::READMIT).await;
     let (_, height) = refusal.split_once("--last-height ").expect(&refusal);

@@ -6,14 +6,13 @@ use serde_json::{Value, json};
 use zledger_client::api::{AdminAction, AdminRequest, ReadmissionRequest, Uuid};
 use zledger_testbed::ReplicaName;
 
-use super::back_up;
-use super::drill::{APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region};
-use crate::support::{TestCluster, wait_until};
-
-async fn assert_refusal(cluster: &TestCluster, command: &str, expected: &str) {
-    let refusal = cluster.run_failing(command).await;
-    assert!(refusal.contains(expected), "{command}: {refusal}");
-}
+use super::drill::{
+    APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region,
+    write_unchecked_request,
+};
+use super::surviving_disks::{assert_leaderless, wait_until_reported};
+use super::{assert_refusal, back_up, format_region_restore};
+use crate::support::{TestCluster, build_transfer, wait_until};
 
 #[tokio::test]
 async fn majority_readmits_a_region_with_the_evidence_of_one_that_never_approved() {
@@ -111,8 +110,9 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.kill_replicas(&replicas).await;
 
+    assert_refusal(&cluster, REQUEST, "the backup lacks member set 1").await;
     assert_refusal(&cluster, READMIT, "the backup has no request").await;
-    cluster.run_json(REQUEST).await;
+    write_unchecked_request(&cluster).await;
     assert_refusal(&cluster, READMIT, "a majority of the other regions must approve").await;
     cluster.run_json(APPROVE).await;
     let readmit = format!("{READMIT} --indeterminate deliver --justification test");
@@ -135,6 +135,61 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     fs::write(&path, second_request).unwrap();
     cluster.run_json(&readmit).await;
     restore_region(&cluster).await;
+    cluster.check_invariants().await;
+}
+
+/// Loses `sg` with one transfer of 10, whose reply is in `reply.json`, and approves its request.
+async fn approve_lost_region(replica_count: u8) -> TestCluster {
+    let cluster = TestCluster::start(&["sg", "fra"], replica_count).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    back_up(&cluster).await;
+    let transfer = build_transfer("sg:1:1", "fra:1:1", 10);
+    let reply = json!(cluster.send_transfer(&transfer).await);
+    fs::write(cluster.get_directory().join("reply.json"), reply.to_string()).unwrap();
+    cluster.wait_until_final(&transfer).await;
+    lose_disks(&cluster).await;
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+    cluster
+}
+
+#[tokio::test]
+async fn hosts_with_different_rebuilds_name_the_conflict_and_elect_no_leader() {
+    let cluster = approve_lost_region(3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let readmit = format!("{READMIT} --receipts reply.json");
+    cluster.run_json(&readmit).await;
+    for replica in &replicas[1..] {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    assert_refusal(&cluster, READMIT, "restore every host again").await;
+    fs::remove_file(cluster.get_directory().join("backup/rebuild-plan.json")).unwrap();
+    cluster.run_json(READMIT).await;
+    cluster.run_json(&format_region_restore(&replicas[0])).await;
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    wait_until_reported(&cluster, &replicas, "one result of `backup readmit`").await;
+    assert_leaderless(&cluster, &replicas).await;
+
+    cluster.kill_replicas(&replicas).await;
+    restore_region(&cluster).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn region_starts_if_readmit_is_repeated_between_the_restores() {
+    let cluster = approve_lost_region(3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    for replica in &replicas {
+        assert_eq!(cluster.run_json(READMIT).await["rebuilt_hold_count"], 1);
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    cluster.restart_replicas(&replicas).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (85, 0));
     cluster.check_invariants().await;
 }
 

@@ -170,7 +170,7 @@ async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
     audit_ledger(&cluster).await;
 }
 
-/// Neither region can be readmitted, and no answer between them decides an undelivered hold.
+/// Neither region gives evidence for the other's readmission, and no answer between them decides an undelivered hold.
 #[tokio::test]
 async fn verdict_refunds_a_hold_between_two_rolled_back_regions() {
     let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
@@ -203,5 +203,8 @@ async fn verdict_refunds_a_hold_between_two_rolled_back_regions() {
 
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.run_json(REQUEST).await;
-    assert_refusal(&cluster, APPROVE, "an alarm has stopped fra too").await;
+    assert_refusal(&cluster, &format!("{APPROVE} --region fra"), "an alarm has stopped fra too")
+        .await;
+    cluster.run_json(&format!("{APPROVE} --region va")).await;
+    assert_refusal(&cluster, READMIT, r#"["va"] have, and ["fra"] have not"#).await;
 }

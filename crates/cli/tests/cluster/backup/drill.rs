@@ -11,7 +11,7 @@ use zledger_testbed::LinkOptions;
 use zledger_testbed::relay::LinkConditions;
 
 use super::follow::{start_follower, wait_until_complete};
-use super::{back_up, format_restore};
+use super::{VERIFY, back_up, format_restore};
 use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -31,6 +31,20 @@ pub(super) async fn lose_disks(cluster: &TestCluster) {
     for replica in &replicas {
         fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
     }
+}
+
+/// Writes the request for epoch 1 without the checks of [`REQUEST`], which `readmit` must repeat.
+pub(super) async fn write_unchecked_request(cluster: &TestCluster) {
+    let backup = cluster.run_json(VERIFY).await;
+    let request = json!({
+        "region": "sg",
+        "epoch": 1,
+        "base_height": backup["height"],
+        "base_root": backup["tree_root"],
+        "attestation": "destroyed",
+    });
+    let path = cluster.get_directory().join("backup/readmission-request.json");
+    fs::write(path, request.to_string()).unwrap();
 }
 
 pub(super) async fn readmit_region(cluster: &TestCluster, verdict: &str) {

@@ -8,7 +8,7 @@ use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
     restore_region,
 };
-use crate::iso20022::payment::Payment;
+use crate::iso20022::payment::{Payment, format_message};
 use crate::iso20022::returns::send_return;
 use crate::iso20022::{BICS, start_cluster};
 use crate::support::{TestCluster, build_transfer, wait_until};
@@ -194,4 +194,24 @@ async fn incident_lists_the_lost_writes_and_a_lost_revocation_is_repeated() {
     cluster.run_json("admin time reset --region sg").await;
     assert_eq!(reconcile(&cluster).await["available"], "4000");
     assert_eq!(audit_ledger(&cluster).await["incidents"][0]["lost_writes"], report["lost_writes"]);
+}
+
+#[tokio::test]
+async fn receipts_in_a_directory_of_status_reports_reveal_a_lost_payment() {
+    let cluster = start_cluster(1).await;
+    back_up(&cluster).await;
+    let directory = cluster.get_directory();
+    let payment = Payment::new(BICS[0], BICS[1], 7);
+    std::fs::write(directory.join("message.xml"), format_message(&[&payment])).unwrap();
+    std::fs::create_dir_all(directory.join("replies/bank-1")).unwrap();
+    cluster.run_json("iso20022 submit message.xml --bank 1 --output replies/bank-1/1.xml").await;
+    lose_disks(&cluster).await;
+
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+    let refusal = cluster.run_failing(&format!("{READMIT} --receipts message.xml")).await;
+    assert!(refusal.contains("expected a pacs.002 or camt.029"), "{refusal}");
+    let report = cluster.run_json(&format!("{READMIT} --receipts replies")).await;
+    let [write] = &report["lost_writes"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(write["detail"].as_str().unwrap().contains("7 JPY of sg:1:1 to sg:2:1"), "{write}");
 }

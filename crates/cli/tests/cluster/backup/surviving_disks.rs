@@ -105,7 +105,11 @@ pub(super) async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]
 }
 
 /// Waits until `waiting_for` of each of `replicas` contains `expected`.
-async fn wait_until_reported(cluster: &TestCluster, replicas: &[ReplicaName], expected: &str) {
+pub(super) async fn wait_until_reported(
+    cluster: &TestCluster,
+    replicas: &[ReplicaName],
+    expected: &str,
+) {
     for replica in replicas {
         wait_until(&format!("the restored replica reports {expected:?}"), async || {
             let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
@@ -115,7 +119,7 @@ async fn wait_until_reported(cluster: &TestCluster, replicas: &[ReplicaName], ex
     }
 }
 
-async fn assert_leaderless(cluster: &TestCluster, replicas: &[ReplicaName]) {
+pub(super) async fn assert_leaderless(cluster: &TestCluster, replicas: &[ReplicaName]) {
     // This is about ten election timeouts.
     for _ in 0..30 {
         tokio::time::sleep(Duration::from_millis(100)).await;

@@ -20,6 +20,8 @@ pub(super) enum ClosureStep {
     RollBack,
     /// The peer records the alarm, and its head becomes final.
     RaiseAlarm,
+    /// The peer's operator declares the loss, before the approval or before the channel reopens.
+    DeclareLoss,
     /// The rolled-back chain ends its next hold. The peer's answer may be delayed for any time.
     EndOwnHold,
     /// The peer ends its hold with this sequence number, and skips the open ones before it.
@@ -47,7 +49,7 @@ impl Readmission {
     pub(super) fn list_closure_steps(&self) -> impl Iterator<Item = ClosureStep> {
         use ClosureStep::*;
         let verdicts = [false, true].map(|is_released| ApplyVerdict { is_released });
-        let steps = [RollBack, RaiseAlarm, EndOwnHold, EndPeerHold(0), EndPeerHold(1)];
+        let steps = [RollBack, RaiseAlarm, DeclareLoss, EndOwnHold, EndPeerHold(0), EndPeerHold(1)];
         steps.into_iter().chain(verdicts).filter(|_| self.has_closure)
     }
 
@@ -70,15 +72,27 @@ impl Readmission {
 
 impl State {
     /// Returns `None` if `step` is not enabled.
-    pub(super) fn apply_closure_step(&mut self, step: ClosureStep) -> Option<()> {
-        let [old, _, peer, rolled_back] = &mut self.chains;
-        let is_peer_stopped = self.final_count.is_some() && self.phase < Phase::Approved;
+    pub(super) fn apply_closure_step(&mut self, step: ClosureStep, variant: Variant) -> Option<()> {
+        let [old, restored, peer, rolled_back] = &mut self.chains;
+        let is_peer_stopped = self.final_count.is_some()
+            && (self.phase < Phase::Approved
+                || variant == Variant::NoRetirement
+                    && self.backup.is_none()
+                    && self.phase < Phase::Reopened);
         match step {
             ClosureStep::RollBack => (!self.has_rolled_back && self.phase < Phase::Approved)
                 .then(|| (*rolled_back, self.has_rolled_back) = (old.clone(), true)),
             ClosureStep::RaiseAlarm => {
                 (self.has_rolled_back && self.final_count.is_none() && self.phase < Phase::Approved)
                     .then(|| self.final_count = Some(peer.decisions.len()))
+            }
+            ClosureStep::DeclareLoss => {
+                let backup = self.backup.take()?;
+                self.final_count.get_or_insert(peer.decisions.len());
+                if variant != Variant::NoRetirement {
+                    (*restored, self.phase, self.indeterminate) = (backup, Phase::BackedUp, 0..0);
+                }
+                Some(())
             }
             ClosureStep::EndOwnHold => {
                 let index = rolled_back.find_open_hold()?;
@@ -95,7 +109,8 @@ impl State {
                     && (peer.outcomes.len()..index).all(can_skip)
                     && peer.final_outcomes[index..].iter().all(Option::is_none);
                 let is_credited = rolled_back.decisions.get(index).is_some_and(|it| it.1);
-                (is_peer_stopped && is_next).then(|| peer.end_hold(index, is_credited))
+                (is_peer_stopped && self.has_rolled_back && is_next)
+                    .then(|| peer.end_hold(index, is_credited))
             }
             ClosureStep::ApplyVerdict { is_released } => {
                 let index = peer.find_open_hold().filter(|_| is_peer_stopped)?;
@@ -137,6 +152,7 @@ fn every_rule_for_final_outcomes_is_necessary() {
         (Variant::NoBackupCheck, NEVER_BOTH),
         (Variant::NoLateDelivery, NEVER_NEITHER),
         (Variant::RepeatedEnding, CONSERVED),
+        (Variant::NoRetirement, NEVER_BOTH),
     ] {
         assert_counterexample(create_model(variant, [0, 2]), property);
     }

@@ -93,7 +93,7 @@ impl Generator {
     }
 
     pub fn create_action(&mut self, membership: &Membership) -> AdminAction {
-        match self.draw_below(24) {
+        match self.draw_below(25) {
             0 => AdminAction::SetLinkSettings(self.create_link_settings()),
             1 => AdminAction::LimitDrain {
                 source: self.draw_option(Self::draw_region),
@@ -148,6 +148,10 @@ impl Generator {
             18 => AdminAction::SetRecoveryQuorum(
                 self.draw_option(|this| this.draw_from(&[0, 5, 6, 9, 10])),
             ),
+            19 => AdminAction::DeclareLoss {
+                region: self.draw_region(),
+                justification: self.draw_text(),
+            },
             _ => AdminAction::ChangeMembers(self.create_member_change(membership)),
         }
     }
