@@ -41,7 +41,7 @@ what a [second recovery](epochs.md#a-second-recovery-before-the-absent-hosts-hav
 
 ## Not done
 
-- The cost of the floor's check on a plain transfer is unmeasured. It is one test of the reference's pointer.
+- The cost of the floor's check on a plain local transfer is unmeasured. It is one test of the reference's pointer.
 - The independent checker does not read the tables. No test has the auditor replay a
   rebuild that repeats a hold below its floor.
 - One old open hold makes the listing read all of the bank's later transfers, in bounded pages.

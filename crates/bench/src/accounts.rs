@@ -71,6 +71,8 @@ pub struct AccountLayout {
     /// Bank numbers by region; every region has the same count.
     pub banks: Vec<Vec<u16>>,
     pub currencies: Vec<CurrencyInfo>,
+    /// Whether every transfer has details.
+    pub has_payment_details: bool,
     first_number: u64,
     has_sparse_numbers: bool,
     ordinary_count: u32,
@@ -93,6 +95,7 @@ impl AccountLayout {
             region_names: scenario.regions.clone(),
             banks,
             currencies: scenario.currencies.iter().map(describe_currency).collect::<Result<_>>()?,
+            has_payment_details: scenario.payment_details,
             first_number,
             has_sparse_numbers: scenario.sparse_account_numbers,
             ordinary_count: scenario.account_count - hot_count.unwrap_or(0),

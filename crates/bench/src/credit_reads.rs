@@ -28,7 +28,7 @@ const SAMPLE_SIZE: usize = 32;
 #[derive(Debug, Default)]
 pub struct Feed {
     cursor: Option<String>,
-    /// The id, and a digest of the accounts and the amount.
+    /// The id, and a digest of the accounts, the amount and the details.
     pub credits: Vec<(Uuid, u64)>,
 }
 
@@ -51,8 +51,20 @@ fn select_feed_bank(layout: &AccountLayout) -> usize {
     layout.get_bank_index(Account::new(0, layout.get_hot_range().end))
 }
 
-fn compute_digest(debit: &api::AccountId, credit: &api::AccountId, amount: &api::Amount) -> u64 {
-    FixedState::default().hash_one((debit.as_str(), credit.as_str(), amount.as_str()))
+fn compute_digest(
+    accounts: [&api::AccountId; 2],
+    amount: &api::Amount,
+    details: Option<&str>,
+) -> u64 {
+    FixedState::default().hash_one((accounts.map(|it| it.as_str()), amount.as_str(), details))
+}
+
+fn compute_request_digest(sent: &api::TransferRequest) -> u64 {
+    compute_digest(
+        [&sent.debit_account, &sent.credit_account],
+        &sent.amount,
+        sent.details.as_deref(),
+    )
 }
 
 impl Feed {
@@ -69,7 +81,9 @@ impl Feed {
                     event.counterparty.as_ref().zip(event.amount.as_ref())
                     && debit.get_region() != region
                 {
-                    self.credits.push((event.id, compute_digest(debit, &event.account, amount)));
+                    let digest =
+                        compute_digest([debit, &event.account], amount, event.details.as_deref());
+                    self.credits.push((event.id, digest));
                 }
             }
             self.cursor = Some(page.next_cursor);
@@ -161,12 +175,11 @@ pub fn check_feed<'a>(
     }
     let bank = select_feed_bank(layout);
     for (transfer, status) in backlog.filter(|(it, _)| layout.get_bank_index(it.credit) == bank) {
-        let (sent, id) = (build_request(layout, transfer), transfer.id);
-        let digest = compute_digest(&sent.debit_account, &sent.credit_account, &sent.amount);
+        let (digest, id) = (compute_request_digest(&build_request(layout, transfer)), transfer.id);
         let problem = match (digests.get(&id), status == Status::Settled) {
             (None, true) => "no credit",
             (Some(_), false) => "a credit",
-            (Some(&actual), true) if actual != digest => "a credit of other accounts or amount",
+            (Some(&actual), true) if actual != digest => "a credit with other content",
             _ if repeated_ids.contains(&id) => "several credits",
             _ => continue,
         };
@@ -192,16 +205,14 @@ mod tests {
         };
         let bank = select_feed_bank(&layout) as u32;
         let [own, other] = [build_transfer(1, bank), build_transfer(2, bank + 1)];
-        let sent = build_request(&layout, &own);
-        let credit =
-            (own.id, compute_digest(&sent.debit_account, &sent.credit_account, &sent.amount));
+        let credit = (own.id, compute_request_digest(&build_request(&layout, &own)));
         for (credits, status, expected) in [
             (vec![credit], Status::Settled, None),
             (vec![], CANCELLED, None),
             (vec![], Status::Settled, Some("no credit")),
             (vec![credit], CANCELLED, Some("a credit")),
             (vec![credit, credit], Status::Settled, Some("several credits")),
-            (vec![(own.id, 0)], Status::Settled, Some("a credit of other accounts or amount")),
+            (vec![(own.id, 0)], Status::Settled, Some("a credit with other content")),
         ] {
             let mut violations = Violations::default();
             let backlog = [(&own, status), (&other, Status::Settled)].into_iter();

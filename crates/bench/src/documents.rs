@@ -7,6 +7,7 @@ use zledger_client::api;
 
 use crate::accounts::{Account, AccountLayout};
 use crate::history::{Balance, Checkpoint, Outcome, Position, Reason, Status, Totals, Transfer};
+use crate::payment_details::generate_details;
 
 pub fn format_amount(minor_units: u64, decimals: u32) -> api::Amount {
     if decimals == 0 {
@@ -41,7 +42,7 @@ pub fn build_account_id(layout: &AccountLayout, account: Account) -> api::Accoun
 
 pub fn build_request(layout: &AccountLayout, transfer: &Transfer) -> api::TransferRequest {
     let currency = &layout.currencies[layout.get_currency(transfer.debit)];
-    api::TransferRequest {
+    let request = api::TransferRequest {
         id: transfer.id,
         debit_account: build_account_id(layout, transfer.debit),
         credit_account: build_account_id(layout, transfer.credit),
@@ -51,7 +52,9 @@ pub fn build_request(layout: &AccountLayout, transfer: &Transfer) -> api::Transf
         details: None,
         min_available: None,
         deadline: None,
-    }
+    };
+    let details = layout.has_payment_details.then(|| generate_details(&request));
+    api::TransferRequest { details, ..request }
 }
 
 /// Converts the reply to a submission of `transfer`.
@@ -74,7 +77,7 @@ pub fn convert_transfer(
     build_outcome(layout, transfer, reply.status, reply.reason, &reply.position)
 }
 
-/// Fails unless `reply` has the id, the accounts and the amount of `transfer`.
+/// Fails unless `reply` has the id, the accounts, the amount and the details of `transfer`.
 pub fn check_content(
     layout: &AccountLayout,
     transfer: &Transfer,
@@ -83,7 +86,8 @@ pub fn check_content(
     let sent = build_request(layout, transfer);
     ensure!(
         (reply.id, &reply.debit_account, &reply.credit_account, &reply.amount, &reply.currency)
-            == (sent.id, &sent.debit_account, &sent.credit_account, &sent.amount, &sent.currency),
+            == (sent.id, &sent.debit_account, &sent.credit_account, &sent.amount, &sent.currency)
+            && reply.details == sent.details,
         "the ledger has {reply:?}, but {sent:?} was sent"
     );
     Ok(())

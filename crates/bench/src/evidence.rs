@@ -203,6 +203,7 @@ fn matches_transfer(
         && genesis.format_account_id(signed.credit_account) == sent.credit_account.as_str()
         && signed.amount.get() == transfer.amount
         && signed.currency.code() == sent.currency.as_str()
+        && signed.get_details() == sent.details.as_deref()
 }
 
 /// Verifies a proof against the root that it states.

@@ -25,6 +25,7 @@ mod load;
 mod metrics;
 mod monitor;
 mod parallel;
+mod payment_details;
 mod plot;
 mod process_counters;
 mod progress;

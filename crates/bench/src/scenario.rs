@@ -50,6 +50,9 @@ pub struct Scenario {
     /// Whether reads of transfers and proofs all go to the leader, instead of being spread.
     #[serde(default)]
     pub reads_from_leader: bool,
+    /// Whether every transfer carries a pacs.008 as its details.
+    #[serde(default)]
+    pub payment_details: bool,
     /// ISO 4217 codes that the accounts are spread over.
     pub currencies: Vec<String>,
     /// Limits on the whole run.

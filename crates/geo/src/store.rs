@@ -14,8 +14,8 @@ use zledger_types::{
 /// A channel batch or a proof that is not in memory may give [`io::ErrorKind::WouldBlock`]. The
 /// store then loads it, and the gateway asks again at a later poll.
 pub trait GatewayStore: Clone {
-    /// Returns the encoding of channel batch `index` of the `stream` to `peer`. The channel batch's
-    /// leaf is the leaf hash of these bytes. A hold batch that was resolved and discarded must give
+    /// Returns the encoding of channel batch `index` of the `stream` to `peer`. Its leaf is the
+    /// leaf hash of these bytes, [decompressed](zledger_types::HoldBatch::decompress). A hold batch that was resolved and discarded must give
     /// [`io::ErrorKind::NotFound`], which is not fatal. The bytes must be verified against the
     /// stream's tree, because every replica executes the release plan that is built from them.
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;

@@ -208,7 +208,9 @@ impl World {
         if selector % 8 > 0 {
             return transfer;
         }
-        let (salt, text) = (transfer.id.0, "d".repeat(1 + 2 * usize::from(length)).into());
+        // Long details are compressed, and close the channel batches of a large batch early.
+        let scale = if selector % 32 == 0 { 16 } else { 2 };
+        let (salt, text) = (transfer.id.0, "d".repeat(1 + scale * usize::from(length)).into());
         transfer.with_details(TransferDetails::Open { salt, text })
     }
 

@@ -22,7 +22,7 @@ use zledger_types::service::OutgoingCursors;
 use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
     CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch, HoldLocation,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, RegionId, ReleasePlan, Stream, Transfer,
+    OutcomeBatch, ProtocolVersion, RegionId, ReleasePlan, Stream, Transfer,
 };
 
 use crate::balances::Balances;
@@ -175,7 +175,7 @@ impl Channel {
         }
         self.view.oldest_held_time_ms.get_or_insert(time_ms);
         self.open_holds.push_hold(transfer, time_ms, version);
-        if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
+        if self.open_holds.is_full() {
             self.close_holds(version, outbox)?;
         }
         Ok(sequence)
@@ -397,8 +397,9 @@ impl Channel {
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
         let (first_sequence, bytes) = (self.open_holds.first_sequence, self.open_holds.encode());
+        let stored = self.open_holds.create_stored_form(&bytes);
         self.open_holds.start_next();
-        outbox.append_channel_batch(self.peer, Stream::Holds, &bytes)?;
+        outbox.append_channel_batch(self.peer, Stream::Holds, &stored)?;
         if version < ProtocolVersion::V4 {
             return self.append_leaf(Stream::Holds, hash_leaf(&bytes), outbox);
         }

@@ -10,7 +10,8 @@ use zledger_types::{Hash, MAX_REGION_COUNT, OutcomeBatch, RegionId, Stream};
 
 /// The closed channel batches of every stream that a region sends.
 pub trait Outbox {
-    /// Appends an encoded channel batch.
+    /// Appends an encoded channel batch, which may be
+    /// [compressed](zledger_types::HoldBatch::create_stored_form).
     fn append_channel_batch(
         &mut self,
         peer: RegionId,

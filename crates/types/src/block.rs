@@ -1,9 +1,13 @@
 //! Blocks: the input of the state machine, and the header that commits to its output.
 
+pub(crate) mod request_frames;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::request_frames::REQUESTS_PER_FRAME;
+use crate::encoding::compression::MIN_COMPRESSED_DETAILS_BYTES;
 use crate::encoding::{Format, Tag, append_encoding, deliveries};
 use crate::{
     Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, MAX_CHANNEL_BATCH_SIZE,
@@ -28,15 +32,30 @@ pub struct Block {
 impl Block {
     /// Returns the start of the encoding of this block with `command_count` further commands, whose
     /// highest version is `version`. Their [encodings](Command::encode_in_block) complete it.
+    /// Requests with details are compressed.
     pub fn encode_prefix(&self, command_count: usize, version: ProtocolVersion) -> Vec<u8> {
         let Self { time_ms, is_signing_point, requests, commands } = self;
         let mut buffer = Vec::with_capacity(128);
         buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().max(version).0]);
+        if self.count_request_details_bytes() < MIN_COMPRESSED_DETAILS_BYTES {
+            append_encoding(&(time_ms, is_signing_point, requests), &mut buffer);
+        } else {
+            request_frames::write_fields(self, &mut buffer);
+        }
         // A sequence is its length and its elements.
-        let fields = (time_ms, is_signing_point, requests, commands.len() + command_count);
-        append_encoding(&fields, &mut buffer);
+        append_encoding(&(commands.len() + command_count), &mut buffer);
         commands.iter().for_each(|command| append_encoding(command, &mut buffer));
         buffer
+    }
+
+    /// Returns the total length of the details in the requests and the delivered holds.
+    pub fn count_details_bytes(&self) -> usize {
+        let commands = self.commands.iter().map(Command::count_details_bytes);
+        self.count_request_details_bytes() + commands.sum::<usize>()
+    }
+
+    fn count_request_details_bytes(&self) -> usize {
+        self.requests.iter().map(Request::count_details_bytes).sum()
     }
 }
 
@@ -100,6 +119,15 @@ impl Command {
             | Self::DeliverLateOutcomes(peer, _, outcomes)
             | Self::DeliverPlannedOutcomes(peer, outcomes, _) => Some((*peer, outcomes)),
             _ => None,
+        }
+    }
+
+    /// Returns the total length of the details of the delivered holds. It decodes no packed ones.
+    pub fn count_details_bytes(&self) -> usize {
+        match self {
+            Self::DeliverHolds(_, holds) => holds.count_details_bytes(),
+            Self::DeliverPackedHolds(_, packed) => packed.get_details_byte_count(),
+            _ => 0,
         }
     }
 

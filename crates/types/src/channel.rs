@@ -5,6 +5,7 @@
 //! the same channel batches. From protocol version 2 on, a signing point leaves a batch of holds
 //! open while its link may not send it, so an outage stores large channel batches.
 
+mod compressed;
 pub(crate) mod layout;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{Format, Tag, deliveries};
 use crate::head::can_extend;
 use crate::{
-    CancellationMask, Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead,
+    CancellationMask, Currency, Head, MAX_CHANNEL_BATCH_DETAILS_BYTES, ProtocolVersion, Reason,
+    RegionId, Tally, Transfer, TreeHead,
 };
 
 /// The largest number of holds or outcomes in one channel batch.
@@ -74,6 +76,20 @@ impl HoldBatch {
         self.transfers.push(transfer.clone());
     }
 
+    /// Returns whether the batch closes after its last hold, by its count or by its details.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        // Only a hold with details can reach their limit, so no other pays for the sum.
+        self.transfers.len() == MAX_CHANNEL_BATCH_SIZE
+            || self.transfers.last().and_then(Transfer::get_details).is_some()
+                && self.count_details_bytes() >= MAX_CHANNEL_BATCH_DETAILS_BYTES
+    }
+
+    /// Returns the total length of the transfers' details.
+    pub fn count_details_bytes(&self) -> usize {
+        self.transfers.iter().map(Transfer::count_details_bytes).sum()
+    }
+
     /// Turns the parcel into its empty successor.
     pub fn start_next(&mut self) {
         self.first_sequence += self.transfers.len() as u64;
@@ -114,12 +130,15 @@ impl HoldBatch {
 
     /// Returns the `first_sequence` of an encoded channel batch, without decoding its transfers.
     pub fn decode_first_sequence(bytes: &[u8]) -> Option<u64> {
-        layout::read_start(&mut bytes.get(2..)?).map(|(_, first_sequence)| first_sequence)
+        let mut body = bytes.get(2..)?;
+        compressed::read_first_sequence(&mut { body })
+            .or_else(|| layout::read_start(&mut body).map(|(_, first_sequence)| first_sequence))
     }
 
-    /// Decodes an item of [`Stream::Holds`].
+    /// Decodes an item of [`Stream::Holds`], which is never compressed.
     fn decode_item(item: &[u8]) -> Option<Self> {
         let (mask, channel_batch) = CancellationMask::split_item(item);
+        layout::read_start(&mut channel_batch.get(2..)?)?;
         let mask = mask.map(CancellationMask::decode).transpose().ok()?.map(Box::new);
         Self::decode(channel_batch)
             .ok()
@@ -152,7 +171,10 @@ impl Format for HoldBatch {
     }
 
     fn read_body(input: &mut &[u8]) -> Option<Self> {
-        deliveries::read_channel_batch(input)
+        if compressed::read_first_sequence(&mut { *input }).is_none() {
+            return deliveries::read_channel_batch(input);
+        }
+        Self::decode(&compressed::read_body(input)?).ok()
     }
 
     fn get_version(&self) -> ProtocolVersion {

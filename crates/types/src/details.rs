@@ -15,6 +15,8 @@ use crate::{Event, Hash, Reference, Request, Transfer};
 pub const MAX_DETAILS_BYTES: usize = 4096;
 /// The largest total length of the details in one batch or message. It bounds the size of a block.
 pub const MAX_BATCH_DETAILS_BYTES: usize = 8 << 20;
+/// A [`HoldBatch`](crate::HoldBatch) closes once its details have this total length.
+pub const MAX_CHANNEL_BATCH_DETAILS_BYTES: usize = 256 << 10;
 
 /// The details of a transfer, in either form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +64,12 @@ impl Transfer {
     #[inline]
     pub fn get_details(&self) -> Option<&str> {
         self.reference.as_ref()?.get_details()
+    }
+
+    /// Returns the length of the open details, or 0.
+    #[inline]
+    pub fn count_details_bytes(&self) -> usize {
+        self.get_details().map_or(0, str::len)
     }
 
     /// Returns the transfer with `details` in place of any earlier ones.
@@ -141,7 +149,7 @@ pub(crate) fn hash_concealed<T: Format + Clone>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::borrow::Cow;
 
     use super::*;
@@ -149,7 +157,7 @@ mod tests {
         AccountId, Amount, BankId, Outcome, ProtocolVersion, Reason, RegionId, TransferId,
     };
 
-    fn create_transfer(salt: u8, text: &str) -> Transfer {
+    pub(crate) fn create_transfer(salt: u8, text: &str) -> Transfer {
         let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
         let transfer = Transfer {
             id: TransferId([1; 16]),

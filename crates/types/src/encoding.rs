@@ -4,6 +4,7 @@
 //! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
 pub(crate) mod columns;
+pub(crate) mod compression;
 pub(crate) mod deliveries;
 mod released;
 mod sample;
@@ -107,7 +108,8 @@ pub trait Format: Serialize {
         append_encoding(self, buffer);
     }
 
-    /// An optional fast path that takes the postcard bytes from `input`. `None` leaves them to serde.
+    /// An optional fast path that takes the postcard bytes from `input`, or a compressed form of the
+    /// value. `None` leaves them to serde.
     fn read_body(_input: &mut &[u8]) -> Option<Self>
     where
         Self: Sized,

@@ -73,7 +73,7 @@ pub use audit::{
 pub use audit_state::{
     AuditState, CHANNEL_BATCHES_PER_PAGE, CancellationSet, ChannelBatchPage, ChannelState,
 };
-pub use block::{Block, BlockHeader, Command, Control};
+pub use block::{Block, BlockHeader, Command, Control, REQUESTS_PER_FRAME};
 pub use cancellation::{CancellationMask, MaskTable, NumberedHold, hash_stream_item};
 pub use channel::{
     ChannelBatch, ChannelSummary, Flows, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Refusal,
@@ -91,7 +91,10 @@ pub use credential::{
 pub use decision_batch::{
     BatchProof, DecisionBatch, InvalidBatchProof, compute_event_leaves, compute_transfer_root,
 };
-pub use details::{DetailedReference, MAX_BATCH_DETAILS_BYTES, MAX_DETAILS_BYTES, TransferDetails};
+pub use details::{
+    DetailedReference, MAX_BATCH_DETAILS_BYTES, MAX_CHANNEL_BATCH_DETAILS_BYTES, MAX_DETAILS_BYTES,
+    TransferDetails,
+};
 pub use directory::{
     BankIdentifier, DebitScope, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT,
     MalformedBankIdentifier,

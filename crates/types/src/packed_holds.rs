@@ -12,6 +12,8 @@
 //! amounts
 //! optional fields  a flag for each transfer, then the reference and deadline of each flagged one
 //! ```
+//!
+//! With details, those references and deadlines are a marker and a compressed frame.
 
 use std::sync::OnceLock;
 
@@ -23,6 +25,7 @@ use crate::encoding::columns::{
     ByteString, EMPTY_COLUMN, Flags, read_accounts, read_count, read_integers, read_repeats,
     write_accounts, write_integers, write_repeats,
 };
+use crate::encoding::compression::{MIN_COMPRESSED_DETAILS_BYTES, read_frame, write_frame};
 use crate::encoding::deliveries::{BorrowedOptionalFields, OptionalFields, read_value};
 use crate::{
     AccountId, Amount, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Refusal, TimeChange,
@@ -31,6 +34,8 @@ use crate::{
 
 /// What precedes the first time change.
 const START: TimeChange = TimeChange { index: 0, offset_ms: 0 };
+/// Precedes compressed optional fields. No variant of a reference has this index.
+const COMPRESSED_MARKER: u8 = 0x7f;
 
 /// A [`HoldBatch`] with its column encoding.
 #[derive(Clone, Debug)]
@@ -38,6 +43,7 @@ pub struct PackedHolds {
     /// Decoded from `columns` on demand after [`Self::free_decoded_holds`].
     holds: OnceLock<HoldBatch>,
     transfer_count: usize,
+    details_byte_count: usize,
     /// Always well-formed.
     columns: Box<[u8]>,
     transfer_root: Option<Hash>,
@@ -66,11 +72,18 @@ impl PackedHolds {
     pub fn new(holds: HoldBatch) -> Self {
         let counts = (holds.transfers.len(), holds.time_changes.len());
         assert!(Self::can_pack(&holds), "`holds` has {counts:?} transfers and time changes");
-        Self::from_parts(write_columns(&holds).into(), holds, None)
+        let details_byte_count = holds.count_details_bytes();
+        let columns = write_columns(&holds, details_byte_count);
+        Self::from_parts(columns.into(), (holds, details_byte_count), None)
     }
 
-    fn from_parts(columns: Box<[u8]>, holds: HoldBatch, transfer_root: Option<Hash>) -> Self {
-        Self { transfer_count: holds.transfers.len(), holds: holds.into(), columns, transfer_root }
+    fn from_parts(
+        columns: Box<[u8]>,
+        (holds, details_byte_count): (HoldBatch, usize),
+        transfer_root: Option<Hash>,
+    ) -> Self {
+        let transfer_count = holds.transfers.len();
+        Self { transfer_count, details_byte_count, holds: holds.into(), columns, transfer_root }
     }
 
     /// Makes the decisions share one leaf, which hashes each transfer. Other replicas execute the
@@ -81,7 +94,7 @@ impl PackedHolds {
 
     /// Returns the batch.
     pub fn get_holds(&self) -> &HoldBatch {
-        self.holds.get_or_init(|| read_columns(&self.columns).expect("`columns` is well-formed"))
+        self.holds.get_or_init(|| read_columns(&self.columns).expect("`columns` is well-formed").0)
     }
 
     /// Returns the number of holds, without decoding them.
@@ -89,9 +102,9 @@ impl PackedHolds {
         self.transfer_count
     }
 
-    /// Returns the size of the columns.
-    pub fn count_encoded_bytes(&self) -> usize {
-        self.columns.len()
+    /// Returns the total length of the holds' details, without decoding them.
+    pub fn get_details_byte_count(&self) -> usize {
+        self.details_byte_count
     }
 
     /// Frees three quarters of the memory, until the next [`Self::get_holds`].
@@ -146,7 +159,7 @@ impl<'de> Deserialize<'de> for PackedHolds {
     }
 }
 
-fn write_columns(holds: &HoldBatch) -> Vec<u8> {
+fn write_columns(holds: &HoldBatch, details_byte_count: usize) -> Vec<u8> {
     let HoldBatch { first_sequence, time_ms, transfers, time_changes, mask } = holds;
     let mut columns = Vec::with_capacity(32 * transfers.len() + 128);
     let buffer = &mut columns;
@@ -162,13 +175,20 @@ fn write_columns(holds: &HoldBatch) -> Vec<u8> {
     write_integers(transfers.iter().map(|transfer| transfer.amount.get()), buffer);
     let has_optional_field = |it: &Transfer| it.reference.is_some() || it.deadline_ms.is_some();
     write_integers(transfers.iter().map(|transfer| has_optional_field(transfer).into()), buffer);
+    let start = buffer.len();
     for transfer in transfers.iter().filter(|transfer| has_optional_field(transfer)) {
         append_encoding(&BorrowedOptionalFields(&transfer.reference, transfer.deadline_ms), buffer);
+    }
+    if details_byte_count >= MIN_COMPRESSED_DETAILS_BYTES {
+        let optional_fields = buffer.split_off(start);
+        buffer.push(COMPRESSED_MARKER);
+        write_frame(&optional_fields, buffer);
     }
     columns
 }
 
-fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
+/// Also returns the total length of the details.
+fn read_columns(mut columns: &[u8]) -> Option<(HoldBatch, usize)> {
     let input = &mut columns;
     let (first_sequence, time_ms, mask) = read_value(input)?;
     let (count, time_change_count) = (read_count(input)?, read_count(input)?);
@@ -196,13 +216,19 @@ fn read_columns(mut columns: &[u8]) -> Option<HoldBatch> {
         });
     }
     transfers.iter_mut().for_each(|transfer| transfer.deadline_ms = None);
+    let expanded = match input.strip_prefix(&[COMPRESSED_MARKER]) {
+        Some(mut frame) => Some(read_frame(&mut frame).filter(|_| frame.is_empty())?),
+        None => None,
+    };
+    let (input, mut details_byte_count) = (&mut expanded.as_deref().unwrap_or(input), 0);
     flags.visit_set(|index| {
         let transfer = transfers.get_mut(index)?;
         OptionalFields(transfer.reference, transfer.deadline_ms) = read_value(input)?;
+        details_byte_count += transfer.count_details_bytes();
         Some(())
     })?;
     let holds = HoldBatch { first_sequence, time_ms, transfers, time_changes, mask };
-    (count > 0 && input.is_empty()).then_some(holds)
+    (count > 0 && input.is_empty()).then_some((holds, details_byte_count))
 }
 
 /// A negative difference, which takes a time reset, wraps around and is an outlier of its column.

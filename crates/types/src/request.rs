@@ -133,7 +133,7 @@ impl Request {
     /// Returns the length of a transfer's details, or 0.
     pub fn count_details_bytes(&self) -> usize {
         let Self::Transfer(transfer) = self else { return 0 };
-        transfer.get_details().map_or(0, str::len)
+        transfer.count_details_bytes()
     }
 
     /// Returns the cost of ordering and executing the request, in units of one transfer.

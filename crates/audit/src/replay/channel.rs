@@ -182,7 +182,7 @@ impl Channel {
         self.open_holds.push_hold(transfer, time_ms, version);
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         self.sent_count += 1;
-        if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
+        if self.open_holds.is_full() {
             self.close_holds(spill)?;
         }
         Ok(sequence)

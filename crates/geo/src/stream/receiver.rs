@@ -9,7 +9,7 @@ use zledger_merkle::{narrow_range_proof, verify_range};
 use zledger_types::view::{CancellationView, PeerView, RegionView};
 use zledger_types::{
     Alarm, AlarmKind, AlarmProof, CertifiedHead, ChannelBatch, ChannelBatchProof, Command, Hash,
-    MAX_CHANNEL_BATCH_SIZE, Now, RegionId, Stream, TreeHead, hash_stream_item,
+    HoldBatch, MAX_CHANNEL_BATCH_SIZE, Now, RegionId, Stream, TreeHead, hash_stream_item,
 };
 
 use super::credit::Credit;
@@ -25,8 +25,8 @@ const MAX_PROPOSED_TRANSFERS: u64 = 256 * MAX_CHANNEL_BATCH_SIZE as u64;
 /// Bounds the same in channel batches, which hold few transfers if they were closed in real time.
 const MAX_PROPOSED_CHANNEL_BATCHES: u64 = 4096;
 /// The largest range that is accepted. The last channel batch of a range may exceed the profile's
-/// size, and has up to 1.2 MB with details.
-const MAX_RANGE_BYTES: u64 = 2 << 20;
+/// size.
+const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
 const MAX_HEAD_COUNT: usize = 8192;
 
@@ -268,10 +268,12 @@ impl StreamReceiver {
         let (range, _) = self.queue.pop_front()?;
         self.queued_bytes -= range.get_window_cost();
         self.credit.record_consumption(range.get_window_cost());
-        let channel_batches = range.split_channel_batches().filter(|channel_batches| {
-            let leaves = hash_channel_batches(channel_batches);
-            verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head)).is_ok()
-        });
+        let channel_batches =
+            range.split_channel_batches().map(decompress_items).filter(|channel_batches| {
+                let leaves = hash_channel_batches(channel_batches);
+                verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head))
+                    .is_ok()
+            });
         let ChannelBatchRange { first_index, proof, .. } = range;
         if channel_batches.is_none() {
             let (peer, stream) = (self.peer, self.stream);
@@ -309,6 +311,12 @@ impl StreamReceiver {
     fn get_tree(&self, certified: &CertifiedHead) -> TreeHead {
         certified.head.channels[self.region.index()].get_tree(self.stream)
     }
+}
+
+/// A malformed frame stays as it is, so the proof or the decoder refuses it.
+fn decompress_items(items: Vec<Bytes>) -> Vec<Bytes> {
+    let decompress = |item: Bytes| HoldBatch::decompress_item(&item).map_or(item, Bytes::from);
+    items.into_iter().map(decompress).collect()
 }
 
 fn hash_channel_batches(channel_batches: &[Bytes]) -> Vec<Hash> {

@@ -37,8 +37,8 @@ use super::{AssignedPositions, Delivery, Submission, SubmitError};
 /// A round takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
 const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
-/// A round takes no further delivery once it has this many bytes of them. With its requests, a block
-/// then fits a frame between replicas.
+/// A round takes no further delivery once it has this many bytes of them, decompressed. With its
+/// requests, a block then fits a frame between replicas.
 const ROUND_DELIVERY_BYTES: usize = 4 << 20;
 /// One delivery batch executes while the next commits. A third would wait, and local requests
 /// behind it.
@@ -487,7 +487,7 @@ impl Batcher {
         while byte_count < ROUND_DELIVERY_BYTES
             && let Some(delivery) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
         {
-            byte_count += delivery.bytes.len();
+            byte_count += delivery.expanded_byte_count;
             deliveries.push(delivery);
         }
         deliveries

@@ -25,6 +25,8 @@ pub(super) enum DeliveryKind {
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub(super) bytes: Bytes,
+    /// The length of `bytes` plus that of the holds' details, which may be compressed in them.
+    pub(super) expanded_byte_count: usize,
     pub(super) weight: usize,
     pub(super) kind: DeliveryKind,
     /// Those of its holds, which the block's time decides.
@@ -67,7 +69,17 @@ impl Delivery {
             || matches!(command, Command::DeliverPlannedOutcomes(..));
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
         let version = command.get_version();
-        Self { bytes, weight, kind, deadlines_ms, version, prefetch_hash, batch_number: None }
+        let expanded_byte_count = bytes.len() + command.count_details_bytes();
+        Self {
+            bytes,
+            expanded_byte_count,
+            weight,
+            kind,
+            deadlines_ms,
+            version,
+            prefetch_hash,
+            batch_number: None,
+        }
     }
 
     pub(super) fn is_from(&self, source: RegionId) -> bool {

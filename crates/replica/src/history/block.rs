@@ -13,7 +13,7 @@ use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
 use zledger_types::{
     Block, BlockHeader, Command, Event, Hash, PackedHolds, QuarantineKind, Receipt,
-    ReplicaSignature, Request, Signer, Transfer, compute_event_leaves,
+    ReplicaSignature, Signer, Transfer, compute_event_leaves,
 };
 
 use super::event_path;
@@ -68,6 +68,8 @@ pub(super) fn describe_invalid_root(height: u64) -> String {
 pub(crate) struct ExecutedBlock {
     pub block: Block,
     pub record: BlockRecord,
+    /// See [`Block::list_request_frame_offsets`].
+    pub(super) request_frame_offsets: Vec<u32>,
     /// Built on demand for a block that was read from disk. `None` if it has another root.
     tree: OnceLock<Option<MemoryTree>>,
     /// Made on demand, so that only a replica that answers for the block signs it, and only once.
@@ -77,7 +79,7 @@ pub(crate) struct ExecutedBlock {
 impl ExecutedBlock {
     pub fn new(block: Block, record: BlockRecord, tree: Option<MemoryTree>) -> Self {
         let tree = tree.map_or_else(OnceLock::new, |tree| Some(tree).into());
-        Self { block, record, tree, signature: OnceLock::new() }
+        Self { block, record, request_frame_offsets: Vec::new(), tree, signature: OnceLock::new() }
     }
 
     /// Joins a log entry with its encoded [`BlockRecord`].
@@ -94,7 +96,8 @@ impl ExecutedBlock {
                 "its results are those of another block",
             ));
         }
-        Ok(Self::new(block, record, None))
+        let request_frame_offsets = Block::list_request_frame_offsets(&entry.payload);
+        Ok(Self { request_frame_offsets, ..Self::new(block, record, None) })
     }
 
     /// Frees the decoded holds and the tree of a drain's block, which are rarely read again and can
@@ -143,20 +146,7 @@ impl ExecutedBlock {
         });
         self.get_weight()
             + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
-            + self.estimate_details_bytes() / size_of::<Transfer>()
-    }
-
-    /// Packed holds are not decoded for it: all that exceeds the size of plain ones counts.
-    fn estimate_details_bytes(&self) -> usize {
-        let commands = self.block.commands.iter().map(|command| match command {
-            Command::DeliverHolds(_, holds) => {
-                holds.transfers.iter().filter_map(Transfer::get_details).map(str::len).sum()
-            }
-            Command::DeliverPackedHolds(_, packed) => (packed.count_encoded_bytes())
-                .saturating_sub(packed.get_transfer_count() * size_of::<Transfer>()),
-            _ => 0,
-        });
-        self.block.requests.iter().map(Request::count_details_bytes).chain(commands).sum()
+            + self.block.count_details_bytes() / size_of::<Transfer>()
     }
 
     /// Calls `visit` with the index of each event and the event.

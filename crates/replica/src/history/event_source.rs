@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_types::{BlockHeader, Event, Hash, Position, Request};
+use zledger_types::{Block, BlockHeader, Event, Hash, Position, Request};
 
 use super::outline::{Excerpt, SUBTREE_SIZE};
 use super::{ExecutedBlock, History};
@@ -60,11 +60,11 @@ pub(super) fn get_source_key(position: Position) -> SourceKey {
     (position.height, position.index / SUBTREE_SIZE)
 }
 
-/// Estimates the memory of the events that `stored_bytes` decode to, with their tree.
-pub(super) fn estimate_decoded_bytes(stored_bytes: usize) -> usize {
+/// Estimates the memory of `block`, which `stored_bytes` decode to, with its events' tree.
+pub(super) fn estimate_decoded_bytes(block: &Block, stored_bytes: usize) -> usize {
     const BASE_BYTES: usize = 2 << 10;
     const EXPANSION_FACTOR: usize = 6;
-    BASE_BYTES + EXPANSION_FACTOR * stored_bytes
+    BASE_BYTES + EXPANSION_FACTOR * stored_bytes + block.count_details_bytes()
 }
 
 impl History {
@@ -80,7 +80,8 @@ impl History {
         if !self.has_outline(position.height) {
             let (entry, record) = self.read_stored_block(position.height)?;
             let block = self.decode_stored_block(&entry, &record)?;
-            let byte_count = estimate_decoded_bytes(entry.payload.len() + record.len());
+            let byte_count =
+                estimate_decoded_bytes(&block.block, entry.payload.len() + record.len());
             small_block = (!self.add_outline(&block)).then_some((block, byte_count));
         }
         let (source, byte_count) = match small_block {

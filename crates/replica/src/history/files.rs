@@ -13,7 +13,7 @@ use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::Format;
 use zledger_types::encoding::Tag;
-use zledger_types::{Checkpoint, Hash, MaskTable, OutcomeBatch, RegionId, Stream};
+use zledger_types::{Checkpoint, Hash, HoldBatch, MaskTable, OutcomeBatch, RegionId, Stream};
 
 use super::ExecutedBlock;
 use super::block_files::BlockFiles;
@@ -80,11 +80,11 @@ pub(crate) struct HashedFile {
     record_hashes: Arc<RecordHashes>,
 }
 
-/// A checkpoint is hashed with its heads concealed.
+/// A checkpoint is hashed with its heads concealed, and a hold batch decompressed.
 fn hash_record(record: &[u8]) -> Hash {
     match record.first() == Some(&(Tag::Checkpoint as u8)) {
         true => Checkpoint::hash_encoding(record),
-        false => hash_leaf(record),
+        false => hash_leaf(HoldBatch::decompress(record).as_deref().unwrap_or(record)),
     }
 }
 
@@ -179,12 +179,12 @@ impl HashedFile {
     fn compare_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
         let (mut start, mut leaves) = (first_index, Vec::new());
         for (index, record) in (first_index..).zip(records) {
-            let hash = hash_record(record);
             let Some(expected) = self.record_hashes.get_hash(index) else {
-                leaves.push(self.record_hashes.compute_leaf(record, hash));
+                leaves.push(self.record_hashes.compute_leaf(record, hash_record(record)));
                 continue;
             };
-            if hash != expected {
+            // Execution hashes the stored form, and a snapshot has the hash of the canonical one.
+            if hash_leaf(record) != expected && hash_record(record) != expected {
                 return Err(self.create_mismatch_error(index));
             }
             self.verify_leaves(start, &std::mem::take(&mut leaves))?;

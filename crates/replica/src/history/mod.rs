@@ -40,7 +40,7 @@ use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedStateRoot, Checkpoint, Event, Genesis, Hash, MAX_REGION_COUNT, Position,
+    Block, CertifiedStateRoot, Checkpoint, Event, Genesis, Hash, MAX_REGION_COUNT, Position,
     ProtocolVersion, RequestKey,
 };
 
@@ -211,6 +211,7 @@ impl History {
         self.append_derived_items(&block, &record, header_hash)?;
         self.digests.record_block(block.height(), block.count_unshared_leaves(), payload, &record);
         block.free_drain_data();
+        block.request_frame_offsets = Block::list_request_frame_offsets(payload);
         let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));

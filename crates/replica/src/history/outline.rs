@@ -19,8 +19,8 @@ use zledger_state::BlockResults;
 use zledger_storage::TreeFile;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, BlockHeader, Command, Event, Hash, Position, ReplicaSignature, Request, Signer,
-    compute_event_leaves,
+    Block, BlockHeader, Command, Event, Hash, Position, REQUESTS_PER_FRAME, ReplicaSignature,
+    Request, Signer, compute_event_leaves,
 };
 
 use super::block::describe_invalid_root;
@@ -29,6 +29,8 @@ use super::event_source::estimate_decoded_bytes;
 use super::{ExecutedBlock, History, event_path};
 
 pub(super) const SUBTREE_SIZE: u32 = event_path::SUBTREE_SIZE as u32;
+// The requests of a subtree are one frame of a compressed block.
+const _: () = assert!(SUBTREE_SIZE as usize == REQUESTS_PER_FRAME);
 const OMITTED_LEVEL_COUNT: usize = zledger_storage::OMITTED_LEVEL_COUNT as usize;
 /// A smaller payload has at most about as many transfers as an excerpt.
 const MIN_PAYLOAD_BYTES: usize = 8 << 10;
@@ -67,6 +69,7 @@ struct CommandLocation {
 pub(super) struct Outline {
     header: BlockHeader,
     payload_size: usize,
+    has_compressed_requests: bool,
     record_size: u32,
     subtrees: Vec<Subtree>,
     commands: Vec<CommandLocation>,
@@ -138,11 +141,18 @@ impl Items {
 impl Outline {
     /// Returns `None` if the block is small, or its record contradicts its header. The caller must
     /// verify that header.
-    fn new(ExecutedBlock { block, record, .. }: &ExecutedBlock) -> Option<Self> {
+    fn new(executed: &ExecutedBlock) -> Option<Self> {
+        let ExecutedBlock { block, record, request_frame_offsets, .. } = executed;
         let (header, results, start) = (record.header, &record.results, PREFIX_SIZE as u32);
         let request_count = block.requests.len();
-        let requests =
-            list_offsets(start, (block.time_ms, block.is_signing_point), &block.requests)?;
+        let has_compressed_requests = !request_frame_offsets.is_empty();
+        let requests = if has_compressed_requests {
+            let get_offset =
+                |index: usize| request_frame_offsets[index.div_ceil(REQUESTS_PER_FRAME)];
+            (0..=request_count).map(get_offset).collect()
+        } else {
+            list_offsets(start, (block.time_ms, block.is_signing_point), &block.requests)?
+        };
         let commands = list_offsets(requests[request_count], (), &block.commands)?;
         let payload_size = commands[block.commands.len()] as usize;
         (payload_size >= MIN_PAYLOAD_BYTES).then_some(())?;
@@ -185,6 +195,7 @@ impl Outline {
         Some(Self {
             header,
             payload_size,
+            has_compressed_requests,
             record_size,
             subtrees,
             commands,
@@ -273,7 +284,10 @@ impl History {
         let record = self.files.blocks.records.read_part(height - 1, end_distance, size)?;
         let excerpt =
             Excerpt::decode(outline, subtree_index, (&payload, start), (&record, results.start));
-        Ok(excerpt.map(|excerpt| (excerpt, estimate_decoded_bytes(payload.len()))))
+        Ok(excerpt.map(|excerpt| {
+            let byte_count = estimate_decoded_bytes(&excerpt.block, payload.len());
+            (excerpt, byte_count)
+        }))
     }
 }
 
@@ -297,10 +311,13 @@ impl Excerpt {
         record: (&[u8], u32),
     ) -> Option<Self> {
         let subtree = &outline.subtrees[subtree_index as usize];
-        let (requests, outcomes) = (
-            decode_items(payload.0, subtree.requests.count)?,
-            subtree.requests.decode_results(record)?,
-        );
+        let requests = match subtree.requests.count {
+            count @ 1.. if outline.has_compressed_requests => {
+                Block::read_request_frame(&mut { payload.0 }, count as usize)?
+            }
+            count => decode_items(payload.0, count)?,
+        };
+        let outcomes = subtree.requests.decode_results(record)?;
         let locations = outline.commands[subtree.first_command_index as usize..].iter();
         let commands =
             locations.take(subtree.commands.count as usize).map(|it| it.decode_command(payload));

@@ -1,5 +1,6 @@
 //! What verifies a stored hold batch whose hash is not a leaf of its tree: an unsent one has no leaf
-//! yet, and the leaf of one with a cancelled hold also covers its mask.
+//! yet, the leaf of one with a cancelled hold also covers its mask, and that of a compressed one
+//! covers its canonical encoding.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;

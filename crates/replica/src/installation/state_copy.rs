@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zledger_state::encode_installed_accounts;
 use zledger_storage::{Disk, SnapshotWriter};
 use zledger_types::encoding::Format;
-use zledger_types::{AccountPage, RegionId};
+use zledger_types::{AccountPage, HoldBatch, RegionId};
 
 use super::fetcher::{Fetcher, VerifiedPart};
 use super::offer_search::VerifiedOffer;
@@ -56,7 +56,9 @@ impl StateCopy {
             }
             PartTree::OpenChannelBatches(_, region) => {
                 let outbox = &files.peers[region.index()].holds.records;
-                part.items.iter().try_for_each(|item| outbox.append(item))
+                let append_item =
+                    |item: &[u8]| outbox.append(&HoldBatch::decode(item)?.create_stored_form(item));
+                part.items.iter().try_for_each(|item| append_item(item))
             }
             tree => unreachable!("{tree:?} was not requested"),
         }

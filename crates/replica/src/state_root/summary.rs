@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{CHANNEL_BATCHES_PER_PAGE, ProtocolVersion, TreeHead};
+use zledger_types::{CHANNEL_BATCHES_PER_PAGE, HoldBatch, ProtocolVersion, TreeHead};
 
 use crate::history::HashedFile;
 
@@ -55,8 +55,9 @@ impl PeerSummary {
         first_index: u64,
     ) -> io::Result<Vec<Bytes>> {
         let start = self.open_channel_batches.start + first_index;
-        outbox.read_verified_range(
-            start..self.open_channel_batches.end.min(start + CHANNEL_BATCHES_PER_PAGE),
-        )
+        let end = self.open_channel_batches.end.min(start + CHANNEL_BATCHES_PER_PAGE);
+        // The state root must not depend on the compressor.
+        let decompress = |record: Bytes| HoldBatch::decompress(&record).map_or(record, Bytes::from);
+        Ok(outbox.read_verified_range(start..end)?.into_iter().map(decompress).collect())
     }
 }

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use zledger_types::service::{Acknowledgement, RequestResult, Status};
 use zledger_types::{
-    Control, Event, MAX_CHANNEL_BATCH_SIZE, NumberedHold, Outcome, ProtocolVersion, Reason,
-    RegionId, RequestKey, Transfer, get_unix_ms,
+    Control, Event, MAX_CHANNEL_BATCH_DETAILS_BYTES, MAX_CHANNEL_BATCH_SIZE, NumberedHold, Outcome,
+    ProtocolVersion, Reason, RegionId, RequestKey, Transfer, get_unix_ms,
 };
 
 use super::chain::Events;
@@ -26,6 +26,7 @@ pub(super) struct Unsent {
     closed: VecDeque<u64>,
     /// The first sequence number of the open one.
     open: Option<u64>,
+    open_details_bytes: usize,
     send_limit: Option<u64>,
     needs_confirmation: bool,
     /// The height of the last block that confirmed the region's head.
@@ -44,9 +45,12 @@ impl Unsent {
         self.needs_confirmation = !is_confirmed;
     }
 
-    pub fn add_hold(&mut self, sequence: u64, version: ProtocolVersion) {
+    pub fn add_hold(&mut self, sequence: u64, details_bytes: usize, version: ProtocolVersion) {
+        self.open_details_bytes += details_bytes;
         let first_sequence = *self.open.get_or_insert(sequence);
-        if sequence + 1 - first_sequence == MAX_CHANNEL_BATCH_SIZE as u64 {
+        if sequence + 1 - first_sequence == MAX_CHANNEL_BATCH_SIZE as u64
+            || self.open_details_bytes >= MAX_CHANNEL_BATCH_DETAILS_BYTES
+        {
             self.close_channel_batch(version);
         }
     }
@@ -66,6 +70,7 @@ impl Unsent {
     pub fn close_channel_batch(&mut self, version: ProtocolVersion) {
         let channel_batch = self.open.take().filter(|_| version >= ProtocolVersion::V4);
         self.closed.extend(channel_batch);
+        self.open_details_bytes = 0;
     }
 }
 

@@ -296,7 +296,7 @@ impl Checker {
                 let channel = &mut self.channels[region.index()][destination.index()];
                 balances.hold(transfer).map(|()| {
                     let sequence = channel.push(transfer, position);
-                    channel.unsent.add_hold(sequence, version);
+                    channel.unsent.add_hold(sequence, transfer.count_details_bytes(), version);
                     outcome = Outcome::Held { sequence };
                 })
             }

@@ -82,6 +82,29 @@ fn outage_stores_full_channel_batches_at_any_rate_of_signing_points() {
 }
 
 #[test]
+fn channel_batch_closes_at_256_kib_of_details_and_is_stored_compressed() {
+    let (mut a, mut b) = (TestRegion::new(A, &[1000]), TestRegion::new(B, &[0]));
+    let transfer = create_transfer(create_id(A, 0), create_id(B, 0), 1);
+    let lengths = [4096; 63].into_iter().chain([4095, 0, 1]).chain([4096; 65]);
+    let requests = lengths.map(|length| {
+        let details = TransferDetails::Open { salt: [1; 16], text: "x".repeat(length).into() };
+        let transfer = transfer.clone();
+        Request::Transfer(if length == 0 { transfer } else { transfer.with_details(details) })
+    });
+    a.execute(Block { requests: requests.collect(), ..Block::default() });
+    let tree = a.add_signing_point().head.channels[B.index()].holds;
+    let deliveries = a.list_deliveries(B, Stream::Holds);
+    assert_eq!(Vec::from_iter(deliveries.iter().map(Command::get_weight)), [66, 64, 1]);
+    let leaves = deliveries.iter().map(|command| command.get_holds().unwrap().1.compute_hash());
+    assert_eq!(tree.root, zledger_merkle::compute_root(&Vec::from_iter(leaves)));
+    let stored = a.outbox.get_channel_batches(B, Stream::Holds);
+    assert!(stored.iter().all(|bytes| bytes.len() < 20 << 10));
+    b.receive(&mut a, Stream::Holds);
+    a.receive(&mut b, Stream::Outcomes);
+    assert_eq!([a.get_balance(0), b.get_balance(0)], [(869, 0), (131, 0)]);
+}
+
+#[test]
 fn only_the_destination_applies_the_deadline() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     let transfer = create_transfer(create_id(A, 0), create_id(B, 0), 100);

@@ -16,6 +16,8 @@ use crate::encoding::deliveries::read_value;
 /// No channel reaches this sequence number.
 const VERSION_3_MARKER: u64 = u64::MAX;
 const VERSION_4_MARKER: u64 = u64::MAX - 1;
+/// Starts the [compressed](super::compressed) form, which is never nested.
+pub(super) const COMPRESSED_MARKER: u64 = u64::MAX - 2;
 
 impl HoldBatch {
     /// Returns the version that introduced the layout.
@@ -42,6 +44,7 @@ pub(crate) fn read_start(input: &mut &[u8]) -> Option<(ProtocolVersion, u64)> {
     let layout = match read_value(input)? {
         VERSION_3_MARKER => ProtocolVersion::V3,
         VERSION_4_MARKER => ProtocolVersion::V4,
+        COMPRESSED_MARKER => return None,
         first_sequence => return Some((ProtocolVersion::V1, first_sequence)),
     };
     Some((layout, read_value(input)?))
@@ -79,6 +82,9 @@ impl<'de> Visitor<'de> for LayoutVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<HoldBatch, A::Error> {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let first_sequence = parts.next_element()?.ok_or_else(|| create_error(0))?;
+        if first_sequence == COMPRESSED_MARKER {
+            return Err(de::Error::custom("the compressed batch is malformed or nested"));
+        }
         if first_sequence == VERSION_4_MARKER {
             let (first_sequence, time_ms, transfers, time_changes, mask) =
                 parts.next_element()?.ok_or_else(|| create_error(1))?;

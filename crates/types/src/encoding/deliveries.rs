@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::append_encoding;
+use crate::block::request_frames;
 use crate::channel::layout;
 use crate::{
     AccountId, Block, Command, Event, HoldBatch, ProtocolVersion, Reference, Transfer, TransferId,
@@ -46,7 +47,10 @@ pub(crate) fn write_command(command: &Command, buffer: &mut Vec<u8>) {
 }
 
 pub(crate) fn read_block(input: &mut &[u8]) -> Option<Block> {
-    let (time_ms, is_signing_point, requests, command_count): (_, _, _, usize) = read_value(input)?;
+    // A failed read consumes nothing.
+    let (time_ms, is_signing_point, requests) =
+        read_value(input).or_else(|| request_frames::read_fields(input))?;
+    let command_count: usize = read_value(input)?;
     let read_command = |_| match *input {
         [DELIVER_HOLDS, rest @ ..] => {
             *input = rest;

@@ -49,6 +49,23 @@ fn commands_decode_to_what_was_encoded() {
 }
 
 #[test]
+fn details_are_compressed_and_counted_without_decoding_them() {
+    check_batches(|mut holds, _, random| {
+        for transfer in holds.transfers.iter_mut().step_by(2) {
+            let text = format!("{:-<1000}", transfer.id).into();
+            let details = TransferDetails::Open { salt: random.random(), text };
+            *transfer = transfer.clone().with_details(details);
+        }
+        let command = Command::DeliverPackedHolds(SOURCE, PackedHolds::new(holds.clone()).into());
+        let (bytes, details_bytes) = (encode_commands(vec![command]), holds.count_details_bytes());
+        assert!(holds.transfers.len() < 100 || bytes.len() < details_bytes / 2, "{}", bytes.len());
+        let block = Block::decode_canonical(&bytes).unwrap();
+        assert_eq!(block.commands[0].get_holds(), Some((SOURCE, &holds)));
+        assert_eq!(block.count_details_bytes(), details_bytes);
+    });
+}
+
+#[test]
 fn full_batches_stay_within_their_byte_limits() {
     let limits = [(Workload::Reference, 24, 6), (Workload::Uniform, 33, 9)];
     for (workload, max_hold_bytes, max_plan_bytes) in limits {

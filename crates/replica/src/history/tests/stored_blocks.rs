@@ -6,6 +6,8 @@ use zledger_consensus::{Entry, HardState};
 use zledger_state::{BlockResults, CommandResult};
 use zledger_storage::{LogWriter, run_without_waiting};
 
+use zledger_types::{ProtocolVersion, TransferDetails};
+
 use super::*;
 use crate::activity::ActivityMaintainer;
 use crate::history::{EventSource, HistoryReader};
@@ -73,6 +75,22 @@ fn create_block(request_count: u64, round_count: u64) -> (Block, BlockResults) {
     (Block { requests, commands, ..Block::default() }, BlockResults { outcomes, commands: results })
 }
 
+/// Returns the bytes that a leader proposes.
+fn encode_payload(block: &Block) -> Vec<u8> {
+    block.encode_prefix(0, ProtocolVersion::V1)
+}
+
+/// Adds details of 1,000 bytes to each request.
+fn add_details((mut block, results): (Block, BlockResults)) -> (Block, BlockResults) {
+    for request in &mut block.requests {
+        let Request::Transfer(transfer) = request else { unreachable!() };
+        let text = format!("{:-<1000}", transfer.id).into();
+        *transfer =
+            transfer.clone().with_details(TransferDetails::Open { salt: transfer.id.0, text });
+    }
+    (block, results)
+}
+
 impl StoredBlock {
     fn new((block, results): (Block, BlockResults)) -> Self {
         let disk = MemoryDisk::new();
@@ -97,7 +115,9 @@ impl StoredBlock {
         };
         let record = BlockRecord::new(header, results, &tree);
         let executed = ExecutedBlock::new(block.clone(), record, Some(tree));
-        history.append(executed, &block.encode(), header.compute_hash(), &[], None, 1).unwrap();
+        history
+            .append(executed, &encode_payload(&block), header.compute_hash(), &[], None, 1)
+            .unwrap();
         let mut stored = Self { history, disk, writer, block };
         stored.write_entry();
         stored
@@ -105,7 +125,7 @@ impl StoredBlock {
 
     /// Replaces the log's entry, with valid checksums.
     fn write_entry(&mut self) {
-        let payload = self.block.encode().into();
+        let payload = encode_payload(&self.block).into();
         let entry = Entry { index: 1, term: 1, context: Default::default(), payload };
         self.writer.append(&HardState { term: 1, ..HardState::default() }, &[entry]).unwrap();
         self.writer.sync().unwrap();
@@ -134,8 +154,10 @@ fn assert_rewritten<T>(result: io::Result<T>) {
 
 #[test]
 fn excerpt_has_the_events_and_the_proofs_of_the_whole_block() {
-    for (request_count, round_count) in [(384, 0), (700, 0), (0, 2), (128, 1), (77, 3)] {
-        let stored = StoredBlock::new(create_block(request_count, round_count));
+    let blocks = [(384, 0), (700, 0), (0, 2), (128, 1), (77, 3)]
+        .map(|(request_count, round_count)| create_block(request_count, round_count));
+    for block in blocks.clone().into_iter().chain(blocks.map(add_details)) {
+        let (request_count, stored) = (block.0.requests.len(), StoredBlock::new(block));
         let block = stored.history.read_block(1).unwrap();
         let (header, whole) = (block.record.header, EventSource::Block(block));
         for index in 0..header.events.size as u32 {
