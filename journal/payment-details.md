@@ -25,8 +25,15 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | A submission | At most 8 MiB of details. Only a message can exceed its body's size, by repeating the group header |
 | A frame between replicas | 32 MiB. The largest block has about 19 MB, by the constants |
 | The block cache | Counts the details |
-| Pages of feeds and statements | End at 4 MiB of details |
+| A batch of cancellations, and a readmission's blocks | Split at 8 MiB of details |
+| A page of a readmission's evidence | Counts the details |
+| A round's outcomes without a plan | Each refusal counts as 4 KiB, because its event has the transfer |
+| Pages of feeds, statements and listings | End at 4 MiB of details |
 | Payments that another region looks up | Have only the digest |
+
+The first version missed every path on which the ledger copies a transfer by itself. One bank's 8,192 cancellations, which are 300 kB of JSON, became a block
+of 34 MB, which no follower accepted, and a region with one replica down then stopped. A page of evidence exceeded the client's 64 MiB, so the region could not be readmitted.
+The service now also refuses any larger submission, whatever its route.
 
 ## Compression
 

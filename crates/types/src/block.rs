@@ -122,11 +122,26 @@ impl Command {
         }
     }
 
-    /// Returns the total length of the details of the delivered holds. It decodes no packed ones.
+    /// Returns the total length of the details of the delivered or expired holds. It decodes no packed ones.
     pub fn count_details_bytes(&self) -> usize {
         match self {
             Self::DeliverHolds(_, holds) => holds.count_details_bytes(),
             Self::DeliverPackedHolds(_, packed) => packed.get_details_byte_count(),
+            Self::ExpireHolds(holds) => {
+                holds.iter().map(|it| it.transfer.count_details_bytes()).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Returns an upper bound of the refunded holds that execution reads from the outbox, and so adds
+    /// to the block's events.
+    pub fn count_unplanned_refunds(&self) -> usize {
+        match self {
+            Self::DeliverOutcomes(_, outcomes)
+            | Self::DeliverLateOutcomes(_, _, outcomes)
+            | Self::DeliverFinalOutcomes(_, outcomes, _) => outcomes.refusals.len(),
+            Self::ApplyVerdict(..) => MAX_CHANNEL_BATCH_SIZE,
             _ => 0,
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zledger_merkle::hash_leaf;
 
 use crate::encoding::Format;
-use crate::{Event, Hash, Reference, Request, Transfer};
+use crate::{Event, Hash, MAX_BATCH_SIZE, Reference, Request, Transfer};
 
 /// The largest length of a transfer's details in bytes.
 pub const MAX_DETAILS_BYTES: usize = 4096;
@@ -129,6 +129,19 @@ impl Event<'_> {
     }
 }
 
+/// Splits `requests` into batches of at most [`MAX_BATCH_SIZE`] and [`MAX_BATCH_DETAILS_BYTES`].
+pub fn split_into_batches(mut requests: &[Request]) -> impl Iterator<Item = &[Request]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = 0;
+        let is_within_limit = |request: &&Request| {
+            byte_count += request.count_details_bytes();
+            byte_count <= MAX_BATCH_DETAILS_BYTES
+        };
+        let count = requests.iter().take(MAX_BATCH_SIZE).take_while(is_within_limit).count();
+        requests.split_off(..count).filter(|batch| !batch.is_empty())
+    })
+}
+
 /// Returns the leaf hash of `value`, or of a copy that `conceal` has changed. It overwrites `buffer`.
 #[inline]
 pub(crate) fn hash_concealed<T: Format + Clone>(
@@ -154,7 +167,8 @@ pub(crate) mod tests {
 
     use super::*;
     use crate::{
-        AccountId, Amount, BankId, Outcome, ProtocolVersion, Reason, RegionId, TransferId,
+        AccountId, Amount, BankId, NumberedHold, Outcome, ProtocolVersion, Reason, RegionId,
+        TransferId,
     };
 
     pub(crate) fn create_transfer(salt: u8, text: &str) -> Transfer {
@@ -211,6 +225,22 @@ pub(crate) mod tests {
         assert!(resend.is_resend_of(&original));
         assert!(!other.is_resend_of(&original));
         assert!(!plain.is_resend_of(&original) && !original.is_resend_of(&plain));
+    }
+
+    #[test]
+    fn batches_end_at_the_limit_of_their_count_or_their_details() {
+        for (length, count, expected) in [
+            (1, 0, &[][..]),
+            (1, MAX_BATCH_SIZE + 1, &[MAX_BATCH_SIZE, 1]),
+            (MAX_DETAILS_BYTES, 4097, &[2048, 2048, 1]),
+        ] {
+            let transfer = create_transfer(1, &"x".repeat(length));
+            let hold = NumberedHold { sequence: 0, transfer: transfer.clone() };
+            for request in [Request::Transfer(transfer), Request::Cancel(hold.into())] {
+                let requests = vec![request; count];
+                assert_eq!(Vec::from_iter(split_into_batches(&requests).map(<[_]>::len)), expected);
+            }
+        }
     }
 
     #[test]

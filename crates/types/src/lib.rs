@@ -93,7 +93,7 @@ pub use decision_batch::{
 };
 pub use details::{
     DetailedReference, MAX_BATCH_DETAILS_BYTES, MAX_CHANNEL_BATCH_DETAILS_BYTES, MAX_DETAILS_BYTES,
-    TransferDetails,
+    TransferDetails, split_into_batches,
 };
 pub use directory::{
     BankIdentifier, DebitScope, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT,

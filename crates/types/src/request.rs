@@ -130,10 +130,13 @@ impl Request {
         }
     }
 
-    /// Returns the length of a transfer's details, or 0.
+    /// Returns the length of the details of a transfer or of a cancelled hold, or 0.
     pub fn count_details_bytes(&self) -> usize {
-        let Self::Transfer(transfer) = self else { return 0 };
-        transfer.count_details_bytes()
+        match self {
+            Self::Transfer(transfer) => transfer.count_details_bytes(),
+            Self::Cancel(hold) => hold.transfer.count_details_bytes(),
+            _ => 0,
+        }
     }
 
     /// Returns the cost of ordering and executing the request, in units of one transfer.

@@ -1,8 +1,11 @@
 //! The party and remittance data that a transfer carries to the receiving bank.
 
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
-use zledger_client::api::{EntryKind, ProblemCode, Reason, ReceiptMode, TransferRequest};
+use zledger_client::api::{
+    EntryKind, ListPage, ProblemCode, Reason, ReceiptMode, Transfer, TransferRequest,
+};
 use zledger_client::{Error, FeedQuery, Method, StatementQuery};
+use zledger_types::service::{EvidencePage, EvidenceQuery};
 
 use crate::iso20022::payment::{CUSTOMER_NAME, Payment, format_message, send_message};
 use crate::iso20022::{BICS, start_cluster};
@@ -38,6 +41,14 @@ async fn list_credited_details(
     unreachable!("a feed has an end")
 }
 
+async fn cut_links(cluster: &TestCluster) {
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("sg", "fra").await.mode == zledger_client::api::LinkMode::Autonomous
+    })
+    .await;
+}
+
 #[track_caller]
 fn assert_refused<T: std::fmt::Debug>(result: Result<T, Error>, expected: ProblemCode) {
     assert!(
@@ -46,16 +57,12 @@ fn assert_refused<T: std::fmt::Debug>(result: Result<T, Error>, expected: Proble
     );
 }
 
-/// Full hold batches have 1.1 MB, and their decisions share leaves.
+/// The hold batches close by their details and are compressed, and their decisions share leaves.
 #[tokio::test]
 async fn largest_details_survive_an_outage_and_restarts_and_are_proven() {
     let cluster = start_cluster(3).await;
     cluster.fund_accounts(&["sg:1:1".into()], 1000).await;
-    cluster.controller.cut(None, false).await.unwrap();
-    wait_until("the link is autonomous", async || {
-        cluster.get_link("sg", "fra").await.mode == zledger_client::api::LinkMode::Autonomous
-    })
-    .await;
+    cut_links(&cluster).await;
     let mut requests = Vec::from_iter((0..1100).map(|_| build_detailed_transfer("fra:3:1")));
     let (refused, cancelled) =
         (build_detailed_transfer("fra:3:404"), build_detailed_transfer("fra:3:1"));
@@ -105,6 +112,36 @@ async fn largest_details_survive_an_outage_and_restarts_and_are_proven() {
     cluster.run_text("audit export --cluster cluster.json --output export").await;
     cluster.run_text("audit replay export --trust-root trust-root.json").await;
     cluster.check_invariants().await;
+}
+
+/// The details total 9 MB, which exceeds one submission, one page of a listing and one of evidence.
+#[tokio::test]
+async fn bulk_operations_are_split_by_the_size_of_their_details() {
+    let cluster = start_cluster(1).await;
+    cluster.fund_accounts(&["sg:1:1".into()], 2000).await;
+    cut_links(&cluster).await;
+    let sender = cluster.get_client("bank-1");
+    let requests = Vec::from_iter((0..2200).map(|_| build_detailed_transfer("fra:3:1")));
+    for batch in requests.chunks(1100) {
+        sender.send_transfers(batch, ReceiptMode::Shared).await.unwrap();
+    }
+    let path = "/v1/transfers?holds=outgoing&limit=8192";
+    let page = sender.send_raw_request("sg", Method::GET, path, "").await.unwrap();
+    let page: ListPage<Transfer> = serde_json::from_slice(&page).unwrap();
+    assert_eq!((page.items.len(), page.next_cursor.is_some()), (1024, true));
+
+    let height = cluster.send_transfer(&requests[2199]).await.position.height;
+    let operator = cluster.get_client("operator");
+    let page = operator.read_channel_evidence("sg", "fra", EvidenceQuery::Blocks(height)).await;
+    let EvidencePage::Blocks(traffic) = page.unwrap() else { panic!("expected a page of blocks") };
+    assert!((1..2200).contains(&traffic.sent_holds.len()), "{}", traffic.sent_holds.len());
+
+    let ids = Vec::from_iter(requests.iter().map(|request| request.id));
+    let reply = sender.cancel_transfers("sg", &ids, ReceiptMode::Shared).await.unwrap();
+    for result in reply.results {
+        assert_outcome(&result.into_result().unwrap(), Refunded, Some(Reason::Cancelled));
+    }
+    assert_eq!(cluster.get_balances("sg:1:1").await, (3000, 0));
 }
 
 #[tokio::test]

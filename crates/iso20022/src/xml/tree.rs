@@ -15,15 +15,18 @@ pub(crate) struct Element {
     pub currency: CompactString,
     pub children: Vec<Element>,
     text: CompactString,
+    /// Whether the document has any text in it, which may be only white space.
+    pub(super) has_text: bool,
 }
 
 impl Element {
     pub(super) fn new(namespace: Rc<str>, name: &str) -> Self {
-        let (currency, children, text) = Default::default();
-        Self { namespace, name: name.into(), currency, children, text }
+        let (currency, children, text, has_text) = Default::default();
+        Self { namespace, name: name.into(), currency, children, text, has_text }
     }
 
     pub(super) fn append_text(&mut self, text: &str) {
+        self.has_text |= !text.is_empty();
         self.text.push_str(if self.text.is_empty() { text.trim_ascii_start() } else { text });
     }
 

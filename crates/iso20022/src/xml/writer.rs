@@ -36,7 +36,10 @@ impl XmlWriter<'_> {
             self.append([" Ccy=\"", &escape(element.currency.as_str()), "\""]);
         }
         self.append([">"]);
-        self.append_escaped(element.get_text());
+        // The schemas accept white space as a text, but not an empty one.
+        let is_blank =
+            element.has_text && element.children.is_empty() && element.get_text().is_empty();
+        self.append_escaped(if is_blank { " " } else { element.get_text() });
         for child in &element.children {
             // A long namespace is repeated for each child that differs from its parent.
             if self.0.len() > MAX_DETAILS_BYTES {

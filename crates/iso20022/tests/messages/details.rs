@@ -69,6 +69,13 @@ fn supplementary_data_keeps_its_namespace() {
 }
 
 #[test]
+fn text_of_only_white_space_does_not_become_empty() {
+    let remittance = "<RmtInf><Ustrd> </Ustrd><Strd></Strd></RmtInf></CdtTrfTxInf>";
+    let message = edit_message(&[("</CdtTrfTxInf>", remittance)]);
+    assert_eq!(get_details(&message), message);
+}
+
+#[test]
 fn payment_above_the_limit_is_rejected_and_not_truncated() {
     let texts = "<Ustrd>text</Ustrd>".repeat(1000);
     let message =

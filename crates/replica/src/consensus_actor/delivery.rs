@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
-use zledger_types::{Block, Command, Hash, ProtocolVersion, RegionId};
+use zledger_types::{Block, Command, Hash, MAX_DETAILS_BYTES, ProtocolVersion, RegionId};
 
 /// What a [`Delivery`] carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,8 @@ pub(super) enum DeliveryKind {
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub(super) bytes: Bytes,
-    /// The length of `bytes` plus that of the holds' details, which may be compressed in them.
+    /// Bounds the size of the holds in its events: the length of `bytes`, of the details that may be
+    /// compressed in them, and of the details that its refunds may have.
     pub(super) expanded_byte_count: usize,
     pub(super) weight: usize,
     pub(super) kind: DeliveryKind,
@@ -69,7 +70,9 @@ impl Delivery {
             || matches!(command, Command::DeliverPlannedOutcomes(..));
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
         let version = command.get_version();
-        let expanded_byte_count = bytes.len() + command.count_details_bytes();
+        let expanded_byte_count = bytes.len()
+            + command.count_details_bytes()
+            + command.count_unplanned_refunds() * MAX_DETAILS_BYTES;
         Self {
             bytes,
             expanded_byte_count,

@@ -146,7 +146,17 @@ impl ExecutedBlock {
         });
         self.get_weight()
             + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
-            + self.block.count_details_bytes() / size_of::<Transfer>()
+            + self.count_details_bytes() / size_of::<Transfer>()
+    }
+
+    /// Returns the total length of the details in the block and in its refunds.
+    pub fn count_details_bytes(&self) -> usize {
+        let results = self.record.results.commands.iter();
+        let refunds = results.flat_map(|result| {
+            let runs = result.get_runs().iter().flat_map(|run| &run.refunded);
+            result.get_resolution().into_iter().flat_map(|(refunded, _)| refunded).chain(runs)
+        });
+        self.block.count_details_bytes() + refunds.map(Transfer::count_details_bytes).sum::<usize>()
     }
 
     /// Calls `visit` with the index of each event and the event.

@@ -8,8 +8,8 @@ use zledger_consensus::Entry;
 use zledger_state::{CommandResult, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, Block, Command, Control, Currency, LedgerTime, MAX_BATCH_SIZE, Outcome, RebuildStep,
-    Request,
+    AccountId, Block, Command, Control, Currency, LedgerTime, Outcome, RebuildStep, Request,
+    split_into_batches,
 };
 
 use super::require;
@@ -66,7 +66,7 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
     pub fn push_requests(&mut self, requests: &[Request]) -> io::Result<()> {
         let create_block =
             |chunk: &[Request]| Block { requests: chunk.to_vec(), ..Block::default() };
-        requests.chunks(MAX_BATCH_SIZE).try_for_each(|chunk| self.push_block(create_block(chunk)))
+        split_into_batches(requests).try_for_each(|chunk| self.push_block(create_block(chunk)))
     }
 
     pub fn push_signing_point(&mut self) -> io::Result<()> {

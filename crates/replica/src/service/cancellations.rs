@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zledger_types::service::{Acknowledgement, ReceiptMode, RequestResult, ServiceError};
 use zledger_types::{
     BankId, CredentialId, Event, NumberedHold, Outcome, Position, ProtocolVersion, Receipt,
-    Request, RequestKey, Signer, TransferId,
+    Request, RequestKey, Signer, TransferId, split_into_batches,
 };
 
 use super::Service;
@@ -41,18 +41,21 @@ impl<P: Ports> Service<P> {
             Ok((Arc::<[_]>::from(events), requests))
         });
         let (events, requests) = lookup.await?;
-        let is_write = !requests.is_empty();
-        if is_write {
-            self.submit(credential, requests, ReceiptMode::Shared).await?;
-        }
+        let mut is_write = false;
         let response = async {
+            // Each request has its whole transfer, so their details can exceed one batch.
+            for batch in split_into_batches(&requests) {
+                self.submit(credential, batch.to_vec(), ReceiptMode::Shared).await?;
+                is_write = true;
+            }
             let signer = self.get_signer(zledger_types::LATEST_HEIGHT)?;
             let item_count = events.len();
             let work =
                 move |reader: &mut HistoryReader<'_>| acknowledge(&events, mode, &signer, reader);
             self.read_blocks(bank, item_count, &mut loaded_blocks, work).await
         };
-        response.await.map_err(|error| match is_write {
+        let result = response.await;
+        result.map_err(|error| match is_write {
             true => ServiceError::UnknownOutcome(error.to_string()),
             false => error,
         })

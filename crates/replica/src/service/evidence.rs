@@ -22,6 +22,7 @@ use crate::history::{ExecutedBlock, History};
 const LEADER_TIMEOUT_US: u64 = 1_000_000;
 /// A page of blocks ends once it has this weight, which is about 1 MB.
 const MAX_PAGE_WEIGHT: usize = 32_768;
+const DETAILS_BYTES_PER_WEIGHT: usize = 32;
 const MAX_PAGE_CHANNEL_BATCH_COUNT: usize = 1024;
 
 impl<P: Ports> Service<P> {
@@ -179,7 +180,7 @@ fn read_traffic(history: &History, region: RegionId, last_height: u64) -> io::Re
         let block = history.read_block(traffic.first_height)?;
         // It fails unless the stored events are those of the header.
         block.get_tree()?;
-        weight += block.get_weight();
+        weight += block.get_weight() + block.count_details_bytes() / DETAILS_BYTES_PER_WEIGHT;
         blocks.push(block);
     }
     blocks.iter().rev().for_each(|block| add_block(&mut traffic, block, region));

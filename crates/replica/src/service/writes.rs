@@ -13,7 +13,10 @@ use futures_channel::oneshot;
 use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
-use zledger_types::{BankId, CredentialId, LATEST_HEIGHT, Position, Precondition, Request, Signer};
+use zledger_types::{
+    BankId, CredentialId, LATEST_HEIGHT, MAX_BATCH_DETAILS_BYTES, Position, Precondition, Request,
+    Signer,
+};
 
 use super::Service;
 use super::write_monitor::WriteTimer;
@@ -50,6 +53,13 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
         precondition: Precondition,
     ) -> Result<Acknowledgement, ServiceError> {
+        // No replica would accept the frame of a much larger block, so the region would stop.
+        let byte_count: usize = requests.iter().map(Request::count_details_bytes).sum();
+        if byte_count > MAX_BATCH_DETAILS_BYTES {
+            return Err(ServiceError::Unsupported(format!(
+                "the requests have {byte_count} bytes of details, expected at most {MAX_BATCH_DETAILS_BYTES}"
+            )));
+        }
         let requests = Arc::new(requests);
         let timer = WriteTimer::start(self, &requests);
         let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use zledger_types::service::{ListPage, ListQuery, ListSubject};
 use zledger_types::view::RegionView;
-use zledger_types::{BankId, Event, Outcome, Position, Request};
+use zledger_types::{BankId, Event, Outcome, Position, Request, Transfer};
 
 use super::Version;
 use super::keys::{Class, Key, Term, list_conditions, visit_terms};
 use crate::activity::ActivityReader;
-use crate::activity::reader::{MAX_PAGE_WEIGHT, Segment};
+use crate::activity::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT, Segment};
 use crate::activity::tree::{FANOUT, list_children};
 use crate::history::History;
 
@@ -55,7 +55,7 @@ impl<'a> SearchReader<'a> {
     }
 
     /// Returns up to `limit` matches from `start` on, and the weight of the blocks that it decoded.
-    /// A page that reaches [`MAX_PAGE_WEIGHT`] ends early.
+    /// A page that reaches [`MAX_PAGE_WEIGHT`] or [`MAX_PAGE_DETAILS_BYTES`] ends early.
     pub fn find_page(
         &self,
         query: &ListQuery,
@@ -66,7 +66,7 @@ impl<'a> SearchReader<'a> {
         let range = self.find_range(query, start)?;
         let (mut page, mut weight) = (ListPage { items: Vec::new(), next_position: None }, 0);
         let mut index = activity.find_segment(0, |end| end.height >= range.start.height)?.index;
-        let mut postings = vec![None; conditions[0].len()];
+        let (mut postings, mut details_bytes) = (vec![None; conditions[0].len()], 0);
         while !range.is_empty() && index <= activity.version.get_segment_count() {
             index = self.find_next_segment(&conditions[0], &mut postings, index)?;
             let segment = activity.read_segment(index)?;
@@ -84,11 +84,14 @@ impl<'a> SearchReader<'a> {
                 }
                 ListSubject::Transfers | ListSubject::AuditTrail(_) => {}
             }
-            page.items.extend(matches.into_iter().filter(|found| range.contains(&found.position)));
-            if let Some(next) = page.items.get(limit) {
-                page.next_position = Some(next.position);
-                page.items.truncate(limit);
-                break;
+            for found in matches.into_iter().filter(|found| range.contains(&found.position)) {
+                if page.items.len() == limit || details_bytes >= MAX_PAGE_DETAILS_BYTES {
+                    page.next_position = Some(found.position);
+                    return Ok((page, weight));
+                }
+                details_bytes +=
+                    found.event.get_transfer().map_or(0, Transfer::count_details_bytes);
+                page.items.push(found);
             }
             index += 1;
         }

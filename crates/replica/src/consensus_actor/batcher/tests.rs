@@ -93,6 +93,22 @@ fn leader_refuses_a_local_deadline_that_it_cannot_decide() {
     }
 }
 
+/// The command has only offsets, but each refund's event has its transfer, with up to 4 KiB of details.
+#[test]
+fn round_takes_a_bounded_number_of_unplanned_refunds() {
+    let outcomes = zledger_types::OutcomeBatch::refuse_undecided(0, 256);
+    let mut batcher = create_batcher();
+    (0..64).for_each(|_| {
+        push_command(&mut batcher, &Command::DeliverOutcomes(RegionId(1), outcomes.clone()))
+    });
+    for arrival_count in [0, 1 << 30] {
+        batcher.pacer.record_demand(DrainDemand { arrival_count, is_send_limited: false });
+    }
+    let now = Now { monotonic_us: 1_000_000, ..NOW };
+    batcher.advance_time(now, LAST_HEIGHT);
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now).len(), 4);
+}
+
 /// A burst of arrivals raises the pacer's quota to 65,536 holds, which can have 36 MB.
 #[test]
 fn round_of_large_holds_fits_a_frame_between_replicas() {
