@@ -34,25 +34,27 @@ Left: nothing ran during an upgrade; a refusal by a read handler names a reader 
 the independent checker uses neither role. Whoever writes a trust root by hand can list a new role in
 it, which no version check covers.
 
-## A second approval (design only, not built)
+## A second approval
 
-- **Setting.** `Administration.approval_thresholds`: currency to amount, recorded in each region by
-  `SetApprovalThreshold` (version 4). Without an entry nothing changes, so existing programs work. The
-  deployment guide sets one for each currency.
-- **A threshold for one request is not enough:** one key would split the amount. Compare the sum of a
-  credential's unapproved issuances and redemptions in a window of ledger time, and a bulk issuance by its total.
-- **Approve first, then send.** `ApproveSupply { digest, expires_at_ms }` is a treasury's command.
-  The digest covers the kind, id, currency and every account and amount. The state keeps a bounded
-  table from digest to approver. The request itself is unchanged, and consumes an approval by another
-  credential. The alternative, a pending issuance, adds a non-final status to every lookup, feed,
-  proof and verifier.
-- **A missing approval must not use up the id:** refuse it without recording an outcome.
-- **"Another credential"** is an unrevoked treasury credential at the time of execution that is neither
-  a rotation of the sender's nor has its holder. The record needs its predecessor for that. An
-  operator together with the authority's custodian can still create a second one; say so in the docs.
-- **Raising or removing a threshold** needs an approval of its own digest; lowering does too, because
-  it can stop the treasury. Refuse the first threshold while the region has fewer than two treasury credentials.
-- **Regions** decide alone, so this works in an outage, and the exposure is the sum of their thresholds.
-- The auditor needs its own copy of the rule, the Go verifier the new variants, and the independent
-  checker a model of the window. A restore must not revive a consumed approval whose issuance was lost
-  without reporting it.
+One treasury credential records `Approve(subject)`, and another then sends the unchanged request. The
+options were reasoned; only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which comes first | The approval. Every outcome stays final | A pending issuance adds a status to every lookup, feed, proof and verifier |
+| What a threshold limits | A region's unapproved sum per currency and UTC day | Per request: a key splits the amount. Per credential: a rotation resets it. A sliding window needs a list in the state; the fixed day allows twice the threshold around midnight |
+| What an approval names | The content in clear, without id or reference, used once | A digest, the first design: the chain and `GET /v1/approvals` could not show what was approved, and each verifier would need its definition. The table is bounded by items instead |
+| A missing approval | A recorded rejection | A refusal that keeps the id, the first design: the race with execution needs the rejection anyway, and an attempt with a stolen key would leave no record |
+| "Another credential" | A different id, unrevoked at execution. A rotation revokes, and so ends the old key's approvals | Comparing holders: they are an operator's free text, and equal for all initial credentials |
+| The first threshold | Needs an approval like any change, which shows that two keys work | Counting treasury records, of which one may be lost |
+| The route | `POST /v1/approvals` | `/v1/admin/commands` takes no body of 8,192 items |
+
+The usage is in `Administration`, which only commands and controls changed before. The executor published its view by
+`changed_height`, so it now compares the pointer too. A rebuild's own issuances are exempt: a threshold of 0 would otherwise stop a readmission.
+
+The state machine, the auditor and the simulator's checker each implement the rule. `tests/ledger/approvals.rs` compares the
+first two at every step, and a simulator script runs the first against the third under random faults.
+
+Left: one treasury key still changes BICs and settlement accounts, and so can redirect ISO 20022 payments; `ApprovalSubject`
+could take such a variant. An approval cannot be withdrawn, except by revoking its credential. An operator together with the
+authority's custodian can create a second treasury credential. The independent checker sends no approval.

@@ -168,10 +168,12 @@ type supplyChange struct {
 type bulkIssuance struct {
 	ID       [16]byte
 	Currency currency
-	Items    []struct {
-		Account account
-		Amount  amount
-	}
+	Items    []supplyItem
+}
+
+type supplyItem struct {
+	Account account
+	Amount  amount
 }
 
 type adminAction struct {
@@ -218,6 +220,27 @@ type adminAction struct {
 	DecideHolds        *channelVerdict     `version:"4"`
 	SetRecoveryQuorum  *recoveryQuorum     `version:"4"`
 	DeclareLoss        *lossDeclaration    `version:"4"`
+
+	Approve              *approvalSubject `version:"4"`
+	SetApprovalThreshold *thresholdChange `version:"4"`
+}
+
+type approvalSubject struct {
+	enum
+	Issuance *struct {
+		Currency currency
+		Items    []supplyItem
+	}
+	Redemption *struct {
+		Currency currency
+		Item     supplyItem
+	}
+	Threshold *thresholdChange
+}
+
+type thresholdChange struct {
+	Currency currency
+	Amount   *uint64
 }
 
 type lossDeclaration struct {
@@ -700,7 +723,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= reasonExceedsOriginal }
+func (r reason) isInRange() bool    { return r <= reasonApprovalRequired }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
@@ -709,10 +732,10 @@ func (k alarmKind) isInRange() bool { return k <= 3 }
 func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
 
 const (
-	reasonDeadlineExpired reason = 5
-	reasonChannelStopped  reason = 15
-	reasonCancelled       reason = 16
-	reasonExceedsOriginal reason = 19
+	reasonDeadlineExpired  reason = 5
+	reasonChannelStopped   reason = 15
+	reasonCancelled        reason = 16
+	reasonApprovalRequired reason = 20
 )
 
 func (r reason) getVersion() byte {

@@ -27,6 +27,7 @@ REASON_VERSIONS = {
     "too_late": 4,
     "bank_suspended": 4,
     "exceeds_original": 4,
+    "approval_required": 4,
 }
 REASONS = (
     "insufficient_funds",

@@ -20,7 +20,7 @@ UNREAD_COMMANDS = {
     *("IssueCredential", "RevokeCredential", "ChangeDirectory", "ChangeMembers", "ResetTime"),
     *("TransferLeadership", "ActivateProtocolVersion", "RecordInitialCredentials", "SetLimits"),
     *("ResumeLocalWrites", "SetDetour", "ApproveReadmission", "ClearShortfalls", "DecideHolds"),
-    *("SetRecoveryQuorum", "DeclareLoss"),
+    *("SetRecoveryQuorum", "DeclareLoss", "Approve", "SetApprovalThreshold"),
 }
 
 

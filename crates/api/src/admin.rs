@@ -54,6 +54,9 @@ pub enum AdminAction {
         #[schema(minimum = 6, maximum = 9)]
         voter_count: Option<u8>,
     },
+    /// Sets or removes a currency's threshold, as the treasury. Another treasury credential must have
+    /// approved the change with `POST /v1/approvals`.
+    SetApprovalThreshold(crate::ThresholdChange),
     /// Changes limits on a bank's writes to this region. Those that it omits keep their values.
     SetLimits {
         /// The bank, or 0 for the treasury. The default is every bank without a value of its own.

@@ -7,6 +7,7 @@
 mod account;
 mod account_statement;
 mod admin;
+mod approval;
 mod audit;
 mod batch;
 mod checkpoint;
@@ -38,6 +39,8 @@ pub use admin::{
     AdminAction, AdminRequest, Credential, DebitScope, DrainLimit, InitialCredential, LinkSettings,
     Settings,
 };
+pub use approval::{ApprovalRequest, ApprovalSubject, ApprovalThreshold, Approvals};
+pub use approval::{OpenApproval, ThresholdChange};
 pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
 pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
 pub use batch::{AccountLookup, TransferLookup};

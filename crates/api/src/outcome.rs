@@ -91,6 +91,8 @@ pub enum Reason {
     BankSuspended,
     /// The return would take its original's settled and held returns above the original's amount.
     ExceedsOriginal,
+    /// The request needs an open approval by another treasury credential.
+    ApprovalRequired,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

@@ -5,6 +5,7 @@
 //! machine, and no rule or limit. `clippy.toml` forbids the functions of those types that the state
 //! machine's rules call. A command is first judged on the unchanged state, and then recorded.
 
+mod approvals;
 mod commands;
 mod credentials;
 mod directory;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use zledger_api::{
-    AdminRequest, CertifiedHead, Credential, LinkSettings, ListReply, Outcome, ProblemCode,
-    Settings, Uuid,
+    AdminRequest, ApprovalRequest, Approvals, CertifiedHead, Credential, LinkSettings, ListReply,
+    Outcome, ProblemCode, Settings, Uuid,
 };
 
 use crate::{
@@ -23,6 +23,22 @@ impl Client {
     ) -> Result<Outcome<Uuid>, Error> {
         let call = build_json_write("/v1/admin/commands", request, ConnectionClass::Single);
         self.send_write(region, call, (&request.id, Sent::AdminCommand(request.id))).await
+    }
+
+    /// Records the treasury's approval in `region`. Resending it with the same id is safe.
+    pub async fn send_approval(
+        &self,
+        region: &str,
+        request: &ApprovalRequest,
+    ) -> Result<Outcome<Uuid>, Error> {
+        let call = build_json_write("/v1/approvals", request, ConnectionClass::Single);
+        self.send_write(region, call, (&request.id, Sent::AdminCommand(request.id))).await
+    }
+
+    /// Reads the thresholds and the open approvals of `region`.
+    pub async fn get_approvals(&self, region: &str) -> Result<Approvals, Error> {
+        let approvals = self.read_admin_route(region, "/v1/approvals").await?;
+        accept_reply(approvals, |it: &Approvals| self.check_region(&it.region, region))
     }
 
     /// Reads the present settings of `region`.

@@ -19,6 +19,8 @@ pub(crate) enum Operation {
     ChangeAccount,
     SendTransfer,
     ChangeSupply,
+    Approve,
+    ReadApprovals,
     ReadTransfer,
     ReadActivity,
     ReadHeads,
@@ -33,7 +35,7 @@ pub(crate) enum Operation {
 
 impl Operation {
     /// Whoever chooses the account that a BIC stands for can take the payments to it. That is the
-    /// treasury, which can already redeem from any account and issue to any other.
+    /// treasury, which also redeems from any account and issues to any other.
     pub fn classify_action(action: &api::AdminAction) -> Self {
         match action {
             api::AdminAction::ChangeDirectory { changes } => {
@@ -42,6 +44,7 @@ impl Operation {
                     false => Self::AddBank,
                 }
             }
+            api::AdminAction::SetApprovalThreshold(_) => Self::Approve,
             _ => Self::Administer,
         }
     }
@@ -82,6 +85,10 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ChangeSupply => {
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
+        Operation::Approve => {
+            (principal == Treasury, "only the treasury may approve a request or set a threshold")
+        }
+        Operation::ReadApprovals => (!is_bank, "a bank may not read thresholds or approvals"),
         Operation::ReadHeads => (
             !is_bank,
             "a bank may not read a signed head, whose sums include other banks' transfers",

@@ -12,9 +12,9 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, backup, cancellations, checkpoints, credentials, directory, feed,
-    flows, iso20022, listings, members, monitoring, readmission, reconciliation, recovery, returns,
-    statements, supply, supply_records, transfers,
+    accounts, admin, approvals, audit, backup, cancellations, checkpoints, credentials, directory,
+    feed, flows, iso20022, listings, members, monitoring, readmission, reconciliation, recovery,
+    returns, statements, supply, supply_records, transfers,
 };
 
 #[derive(OpenApi)]
@@ -36,6 +36,8 @@ use crate::routes::{
         supply::issue_batch,
         supply::issue_bulk,
         supply::redeem_money,
+        approvals::send_approval,
+        approvals::get_approvals,
         supply_records::get_issuance,
         supply_records::get_issuance_proof,
         supply_records::get_redemption,

@@ -1,5 +1,6 @@
 //! Converts the backend's answers to reply documents.
 
+mod approvals;
 pub(crate) mod listing;
 mod proof;
 mod status;
@@ -291,6 +292,7 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::TooLate => api::Reason::TooLate,
         Reason::BankSuspended => api::Reason::BankSuspended,
         Reason::ExceedsOriginal => api::Reason::ExceedsOriginal,
+        Reason::ApprovalRequired => api::Reason::ApprovalRequired,
         Reason::RoleMismatch => api::Reason::RoleMismatch,
     }
 }

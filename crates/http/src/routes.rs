@@ -2,6 +2,7 @@
 
 pub(crate) mod accounts;
 pub(crate) mod admin;
+pub(crate) mod approvals;
 pub(crate) mod audit;
 pub(crate) mod backup;
 pub(crate) mod cancellations;
@@ -100,6 +101,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .add_post("/v1/issuances/batch", Batch, supply::issue_batch)
         .add_post("/v1/issuances/bulk", Batch, supply::issue_bulk)
         .add_post("/v1/redemptions", Single, supply::redeem_money)
+        .add_post("/v1/approvals", Batch, approvals::send_approval)
+        .add_get("/v1/approvals", LargeRead, approvals::get_approvals)
         .add_get("/v1/issuances/{id}", LargeRead, supply_records::get_issuance)
         .add_get("/v1/issuances/{id}/proof", LargeRead, supply_records::get_issuance_proof)
         .add_get("/v1/redemptions/{id}", LargeRead, supply_records::get_redemption)

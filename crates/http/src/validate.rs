@@ -2,6 +2,7 @@
 //! make valid.
 
 mod admin;
+mod approvals;
 
 use std::sync::Arc;
 
@@ -83,12 +84,20 @@ impl Validator {
         document: api::BulkIssuanceRequest,
     ) -> Result<(Uuid, Request)> {
         let currency = parse_currency(&document.currency)?;
-        let items = validate_list("items", document.items, |item| {
-            let account = self.parse_local_account("account", &item.account)?;
-            Ok((account, parse_amount(&item.amount, currency)?))
-        })?;
+        let items = self.validate_issuance_items(currency, document.items)?;
         let issuance = BulkIssuance { id: document.id.into(), currency, items };
         Ok((document.id, add_reference(Request::IssueBulk(issuance), document.reference)?))
+    }
+
+    fn validate_issuance_items(
+        &self,
+        currency: Currency,
+        items: Vec<api::BulkIssuanceItem>,
+    ) -> Result<Vec<(AccountId, Amount)>> {
+        validate_list("items", items, |item| {
+            let account = self.parse_local_account("account", &item.account)?;
+            Ok((account, parse_amount(&item.amount, currency)?))
+        })
     }
 
     /// Resolves the optional `bank` parameter of a transfer read.

@@ -88,6 +88,7 @@ impl Executor {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
         let has_stopped_writes = self.execute_implied_stop(entry)?;
         let block = decode_block(entry)?;
+        let previous_settings = self.ledger.administration().clone();
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
@@ -102,6 +103,8 @@ impl Executor {
             || concerns_gateway
             || has_holds
             || has_cancellations
+            // An issuance can use an approval or a threshold.
+            || !Arc::ptr_eq(&previous_settings, self.ledger.administration())
             || has_stopped_writes;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =

@@ -4,6 +4,7 @@
 //! executes that chain with its own accounting code, and sees all regions at once. Whatever any
 //! replica executes, signs or answers afterwards must agree with the model.
 
+mod approvals;
 mod balances;
 mod cancellations;
 mod chain;

@@ -1,5 +1,6 @@
 //! Scripted situations, which do not depend on the faults that a seed draws.
 
+mod approvals;
 mod creation_time;
 mod deferred_sync;
 mod initial_recovery;

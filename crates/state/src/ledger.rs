@@ -18,7 +18,9 @@ use crate::accounts::Accounts;
 use crate::balances::Balances;
 use crate::channel::Channel;
 use crate::cross_region::CrossRegionState;
-use crate::rules::{AdminContext, apply_command, execute_member_action, refine_rejection};
+use crate::rules::{
+    AdminContext, apply_command, authorize_supply_change, execute_member_action, refine_rejection,
+};
 use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
 
 /// The accounts of this many requests fit in the first-level cache.
@@ -222,19 +224,39 @@ impl Ledger {
                 Err(Reason::AccountNotFound)
             }
             Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
+            Request::ChangeAccount(_)
+            | Request::Issue(_)
+            | Request::Redeem(_)
+            | Request::IssueBulk(_)
+            | Request::Attributed(_) => self.execute_attributable_request(request),
+            Request::Administer(request) => self.execute_admin_request(request),
+            Request::Cancel(hold) => self.cancel(hold, Reason::Cancelled).ok_or(Reason::TooLate),
+        };
+        Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+    }
+
+    fn execute_attributable_request(&mut self, request: &Request) -> Result<(), Reason> {
+        let (administration, unix_ms) = (self.administration(), self.chain.get_unix_ms());
+        // A rebuild's issuances and redemptions are the replica's own.
+        let authorization = match self.is_rebuilding() {
+            true => None,
+            false => authorize_supply_change(administration, request, unix_ms)?,
+        };
+        let balances = &mut self.balances;
+        match request.get_operation() {
             Request::ChangeAccount(change) => balances.change_account(change),
             Request::Issue(change) => {
                 balances.issue(change.currency, &[(change.account, change.amount)])
             }
             Request::Redeem(change) => balances.redeem(change),
             Request::IssueBulk(issuance) => balances.issue(issuance.currency, &issuance.items),
-            Request::Attributed(request) => {
-                return self.execute_request(&request.operation, outbox);
-            }
-            Request::Administer(request) => self.execute_admin_request(request),
-            Request::Cancel(hold) => self.cancel(hold, Reason::Cancelled).ok_or(Reason::TooLate),
-        };
-        Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+            other => unreachable!("{other:?} is not attributable"),
+        }?;
+        if let Some(authorization) = authorization {
+            let administration = Arc::make_mut(&mut self.cross_region.administration);
+            authorization.consume(&mut administration.approvals);
+        }
+        Ok(())
     }
 
     fn execute_admin_request(&mut self, request: &AdminRequest) -> Result<(), Reason> {

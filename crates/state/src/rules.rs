@@ -4,6 +4,7 @@
 //! a differential test compares the two.
 
 mod administration;
+mod approvals;
 mod directory;
 mod membership;
 mod readmission;
@@ -11,6 +12,7 @@ mod readmission;
 use zledger_types::{Genesis, Reason, RegionId, Transfer};
 
 pub(crate) use self::administration::apply_command;
+pub(crate) use self::approvals::authorize_supply_change;
 pub use self::directory::change_directory;
 pub use self::membership::{
     MemberChangeError, derive_successor, execute_member_action, record_member_set,

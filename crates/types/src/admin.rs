@@ -4,6 +4,7 @@
 //! which makes a retry safe, and its event has a receipt and names the operator. Each region
 //! records its own commands, so a region that is cut off can still be administered.
 
+mod approvals;
 mod drain;
 mod remote_debits;
 
@@ -13,6 +14,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::approvals::{
+    Approval, ApprovalSubject, ApprovalThreshold, Approvals, ThresholdChange,
+};
 pub use self::drain::{DrainCountdown, DrainLimit};
 use crate::{
     BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
@@ -27,7 +31,8 @@ pub const RECOVERY_QUORUMS: RangeInclusive<u8> = 6..=9;
 pub struct AdminRequest {
     /// Chosen by the operator. The same id may be used in every region.
     pub id: TransferId,
-    /// The credential that sent the first attempt. It is the treasury's for a change of routing.
+    /// The credential that sent the first attempt. It is the treasury's for a change of routing or
+    /// of a threshold, and for an approval.
     pub operator: CredentialId,
     /// The change.
     pub action: AdminAction,
@@ -123,6 +128,10 @@ pub enum AdminAction {
         /// The operator's reason.
         justification: String,
     },
+    /// Lets another treasury credential send one request with this content.
+    Approve(ApprovalSubject),
+    /// Changes [`Approvals::thresholds`]. It always needs an approval.
+    SetApprovalThreshold(ThresholdChange),
 }
 
 impl AdminAction {
@@ -156,6 +165,7 @@ impl AdminAction {
             Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
             Self::DecideHolds(_) | Self::SetRecoveryQuorum(_) => ProtocolVersion::V4,
             Self::DeclareLoss { .. } => ProtocolVersion::V4,
+            Self::Approve(_) | Self::SetApprovalThreshold(_) => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -192,6 +202,10 @@ impl AdminAction {
             Self::DecideHolds(_) => "decide_holds",
             Self::SetRecoveryQuorum(_) => "set_recovery_quorum",
             Self::DeclareLoss { .. } => "declare_loss",
+            Self::Approve(ApprovalSubject::Issuance(..)) => "approve_issuance",
+            Self::Approve(ApprovalSubject::Redemption(..)) => "approve_redemption",
+            Self::Approve(ApprovalSubject::Threshold(_)) => "approve_threshold",
+            Self::SetApprovalThreshold(_) => "set_approval_threshold",
             Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
             Self::SetSuspension { .. } => "resume_bank",
             Self::ResumeLocalWrites => "resume_local_writes",
@@ -255,6 +269,9 @@ pub struct Administration {
     /// How many voters resume the region after a power cut, or `None` if it needs all of them.
     #[serde(skip)]
     pub recovery_quorum: Option<u8>,
+    /// The dual control of issuances and redemptions. They change it without `changed_height`.
+    #[serde(skip)]
+    pub approvals: Approvals,
 }
 
 impl Administration {

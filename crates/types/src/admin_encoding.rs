@@ -42,6 +42,7 @@ impl Serialize for Administration {
                 readmissions,
                 head_secret,
                 recovery_quorum,
+                approvals,
                 ..
             } = self;
             let fields = (
@@ -54,6 +55,7 @@ impl Serialize for Administration {
                 readmissions,
                 head_secret,
                 recovery_quorum,
+                approvals,
             );
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
@@ -94,6 +96,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 readmissions,
                 head_secret,
                 recovery_quorum,
+                approvals,
             ) = parts.next_element()?.ok_or_else(|| create_error(1))?;
             return Ok(Administration {
                 debit_scopes,
@@ -104,6 +107,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 readmissions,
                 head_secret,
                 recovery_quorum,
+                approvals,
                 ..administration
             });
         }
@@ -128,10 +132,11 @@ impl<'de> Visitor<'de> for LayoutVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BankId, DebitScope, RegionId};
+    use crate::{ApprovalThreshold, BankId, DebitScope, RegionId};
 
     #[test]
     fn version_4_stores_its_fields() {
+        let currency = "EUR".parse().unwrap();
         let administration = Administration {
             protocol_version: ProtocolVersion::V4,
             debit_scopes: [(BankId(1), DebitScope::HomeChecked)].into(),
@@ -139,6 +144,11 @@ mod tests {
             detours: [(RegionId(1), false)].into(),
             suspended_banks: [BankId(2)].into(),
             recovery_quorum: Some(6),
+            approvals: crate::Approvals {
+                thresholds: [(currency, ApprovalThreshold { amount: 3, day: 2, used_amount: 1 })]
+                    .into(),
+                open: Vec::new(),
+            },
             ..Administration::default()
         };
         let mut bytes = Vec::new();

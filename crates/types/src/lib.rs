@@ -61,7 +61,8 @@ pub mod view;
 
 pub use account::{Account, AccountChanges, AccountStatus};
 pub use admin::{
-    AdminAction, AdminRequest, Administration, DrainCountdown, DrainLimit, RECOVERY_QUORUMS,
+    AdminAction, AdminRequest, Administration, Approval, ApprovalSubject, ApprovalThreshold,
+    Approvals, DrainCountdown, DrainLimit, RECOVERY_QUORUMS, ThresholdChange,
 };
 pub use alarm::{Alarm, AlarmError, AlarmKind, AlarmProof, ChannelBatchProof, PrefixProof};
 pub use attribution::AttributedRequest;

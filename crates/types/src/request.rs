@@ -134,6 +134,10 @@ impl Request {
     pub fn get_weight(&self) -> usize {
         match self.get_operation() {
             Self::IssueBulk(issuance) => issuance.items.len().max(1),
+            Self::Administer(command) => match &command.action {
+                AdminAction::Approve(subject) => subject.get_items().len().max(1),
+                _ => 1,
+            },
             _ => 1,
         }
     }
@@ -298,6 +302,8 @@ pub enum Reason {
     BankSuspended,
     /// The return would take its original's settled and held returns above the original's amount.
     ExceedsOriginal,
+    /// The request needs an open approval by another treasury credential.
+    ApprovalRequired,
 }
 
 impl Reason {
@@ -307,6 +313,7 @@ impl Reason {
             Self::Cancelled | Self::TooLate | Self::BankSuspended | Self::ExceedsOriginal => {
                 ProtocolVersion::V4
             }
+            Self::ApprovalRequired => ProtocolVersion::V4,
             Self::ChannelStopped => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
@@ -335,6 +342,7 @@ impl Reason {
             Self::TooLate => "too_late",
             Self::BankSuspended => "bank_suspended",
             Self::ExceedsOriginal => "exceeds_original",
+            Self::ApprovalRequired => "approval_required",
         }
     }
 }

@@ -385,17 +385,11 @@ impl Machine {
                 accounts.open_account(*id, *currency, &self.administration)
             }
             Request::OpenAccount(..) => Err(Reason::AccountNotFound),
-            Request::ChangeAccount(change) => accounts.change_status(change),
-            Request::Issue(issuance) => {
-                accounts.issue_money(issuance.currency, &[(issuance.account, issuance.amount)])
-            }
-            Request::IssueBulk(issuance) => {
-                accounts.issue_money(issuance.currency, &issuance.items)
-            }
-            Request::Redeem(change) => accounts.redeem_money(change),
-            Request::Attributed(attributed) => {
-                return self.execute_request(genesis, &attributed.operation, spill);
-            }
+            Request::ChangeAccount(_)
+            | Request::Issue(_)
+            | Request::IssueBulk(_)
+            | Request::Redeem(_)
+            | Request::Attributed(_) => self.execute_attributable_request(genesis, request),
             Request::Cancel(hold) => {
                 require_rule(!self.can_cancel(hold.sequence, &hold.transfer), || {
                     format!("the request to cancel hold {} has no cancellation", hold.sequence)
@@ -405,6 +399,30 @@ impl Machine {
             Request::Administer(request) => self.execute_command(genesis, request),
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+    }
+
+    fn execute_attributable_request(
+        &mut self,
+        genesis: &Genesis,
+        request: &Request,
+    ) -> Result<(), Reason> {
+        let (rules, is_rebuilding) = (self.create_rules(genesis), self.is_rebuilding());
+        let accounts = &mut self.accounts;
+        let mut post = || match request.get_operation() {
+            Request::ChangeAccount(change) => accounts.change_status(change),
+            Request::Issue(issuance) => {
+                accounts.issue_money(issuance.currency, &[(issuance.account, issuance.amount)])
+            }
+            Request::IssueBulk(issuance) => {
+                accounts.issue_money(issuance.currency, &issuance.items)
+            }
+            Request::Redeem(change) => accounts.redeem_money(change),
+            other => unreachable!("{other:?} does not decode as an attributed operation"),
+        };
+        match is_rebuilding {
+            true => post(),
+            false => rules.execute_with_approval(&mut self.administration, request, post),
+        }
     }
 
     fn execute_command(&mut self, genesis: &Genesis, request: &AdminRequest) -> Result<(), Reason> {

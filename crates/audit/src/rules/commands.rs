@@ -112,6 +112,10 @@ impl BlockRules<'_> {
                 require_valid(matches!(voter_count, None | Some(6..=9)))?;
                 settings.recovery_quorum = voter_count;
             }
+            AdminAction::Approve(ref subject) => self.add_approval(settings, subject, sender)?,
+            AdminAction::SetApprovalThreshold(change) => {
+                self.change_threshold(settings, change, sender)?;
+            }
             AdminAction::SetDetour { peer, is_allowed } => {
                 for peer in self.select_peers(peer)? {
                     settings.detours.insert(peer, is_allowed);

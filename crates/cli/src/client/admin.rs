@@ -2,6 +2,7 @@
 //! [`Administrator`] sends it to the selected regions.
 
 mod administrator;
+mod approvals;
 mod bank;
 mod credential;
 mod detour;
@@ -47,6 +48,12 @@ enum Command {
     /// Change the limits on each bank's writes, or show their usage
     #[command(subcommand)]
     Limits(limits::Command),
+    /// Let another treasury credential send one request, within 24 hours
+    #[command(subcommand)]
+    Approve(approvals::ApproveCommand),
+    /// Set or show the amounts above which issuances and redemptions need an approval
+    #[command(subcommand)]
+    Threshold(approvals::ThresholdCommand),
     /// Change the thresholds of the link modes
     SetLink(link::Arguments),
     /// Allow or forbid the detour through a third region, for one link or for all
@@ -77,6 +84,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_to_completion(async {
         let credential = match &command {
             Command::Bank(command) if command.affects_routing() => "treasury",
+            Command::Approve(_) | Command::Threshold(_) => "treasury",
             _ => "operator",
         };
         let connect = || Administrator::connect(&options, credential, regions, id);
@@ -84,6 +92,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Show => show::run(&connect()?).await,
             Command::Bank(command) => bank::run(connect()?, command).await,
             Command::Limits(command) => limits::run(&connect()?, command).await,
+            Command::Approve(command) => approvals::send_approval(connect()?, command).await,
+            Command::Threshold(command) => approvals::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Readmission(command) => readmission::run(connect()?, command).await,

@@ -7,6 +7,7 @@ mod account_status;
 mod activity;
 mod administration;
 mod amounts;
+mod approvals;
 mod archive;
 mod auditing;
 mod backup;

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use zledger_api as api;
 use zledger_types::service::{AuditKind, AuditRecord, Status};
 use zledger_types::{
-    Account, AccountAction, AccountId, AdminAction, Administration, ChannelVerdict, Credentials,
-    DebitScope, DirectoryChange, HoldEnding, MemberChange, Outcome, Principal, RegionId, Request,
+    Account, AccountAction, AccountId, AdminAction, Administration, ApprovalSubject,
+    ChannelVerdict, Credentials, DebitScope, DirectoryChange, HoldEnding, MemberChange, Outcome,
+    Principal, RegionId, Request,
 };
 
+use super::approvals::render_threshold_change;
 use super::{Renderer, convert_status, convert_time, encode_base64};
 use crate::link_settings::render_link_settings;
 
@@ -48,7 +50,19 @@ impl Renderer {
                 }
             }
             Request::Administer(request) => {
-                command = self.render_recorded_action(&request.action);
+                match request.action {
+                    AdminAction::Approve(ApprovalSubject::Threshold(change)) => {
+                        let change = render_threshold_change(change);
+                        command = Some(api::AdminAction::SetApprovalThreshold(change));
+                    }
+                    AdminAction::Approve(ref subject) => {
+                        let currency = subject.get_currency();
+                        money = Some((subject.sum_amounts(), currency));
+                        let selected = subject.get_items().iter().filter(|it| is_selected(it.0));
+                        items.extend(selected.map(|&item| self.render_item(currency, item)));
+                    }
+                    ref action => command = self.render_recorded_action(action),
+                }
                 request.action.get_name()
             }
             other => {
@@ -57,10 +71,7 @@ impl Renderer {
                 account = postings.get_sole_account();
                 money = Some((postings.sum_amounts(), postings.currency));
                 let selected = postings.get_bulk_items().iter().filter(|item| is_selected(item.0));
-                items.extend(selected.map(|&(account, amount)| api::BulkIssuanceItem {
-                    account: self.render_account_id(account),
-                    amount: postings.currency.format_amount(amount).into(),
-                }));
+                items.extend(selected.map(|&item| self.render_item(postings.currency, item)));
                 postings.name
             }
         };
@@ -88,8 +99,8 @@ impl Renderer {
         }
     }
 
-    /// Reverses the validation of `action`. Returns `None` for the commands of a readmission, whose
-    /// recorded form the replica derives.
+    /// Reverses the validation of `action`. Returns `None` for an approval, and for the commands of a
+    /// readmission, whose recorded form the replica derives.
     fn render_recorded_action(&self, action: &AdminAction) -> Option<api::AdminAction> {
         use api::AdminAction as Action;
 
@@ -175,7 +186,12 @@ impl Renderer {
                 region: self.get_region_name(region),
                 justification: justification.clone(),
             },
-            AdminAction::ApproveReadmission(_) | AdminAction::ClearShortfalls { .. } => {
+            AdminAction::SetApprovalThreshold(change) => {
+                Action::SetApprovalThreshold(render_threshold_change(change))
+            }
+            AdminAction::ApproveReadmission(_)
+            | AdminAction::ClearShortfalls { .. }
+            | AdminAction::Approve(_) => {
                 return None;
             }
         })
@@ -250,7 +266,12 @@ fn find_sender(request: &Request, credentials: &Credentials) -> Option<Principal
             Some(Principal::Bank(change.account.bank()))
         }
         Request::Administer(command)
-            if matches!(command.action, AdminAction::ChangeDirectory(_)) =>
+            if matches!(
+                command.action,
+                AdminAction::ChangeDirectory(_)
+                    | AdminAction::Approve(_)
+                    | AdminAction::SetApprovalThreshold(_)
+            ) =>
         {
             credentials.issued.get(&command.operator).map(|record| record.principal)
         }

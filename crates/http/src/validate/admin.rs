@@ -11,6 +11,7 @@ use zledger_types::{
     is_valid_justification,
 };
 
+use super::approvals::validate_threshold_change;
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
 use crate::{
     error::{Error, Result},
@@ -38,6 +39,9 @@ impl Validator {
             api::AdminAction::SetRecoveryQuorum { voter_count } => AdminAction::SetRecoveryQuorum(
                 voter_count.map(validate_recovery_quorum).transpose()?,
             ),
+            api::AdminAction::SetApprovalThreshold(change) => {
+                AdminAction::SetApprovalThreshold(validate_threshold_change(change)?)
+            }
             api::AdminAction::SetLimits { bank, limits } => {
                 AdminAction::SetLimits(validate_limit_change(bank, limits)?)
             }

@@ -44,6 +44,9 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
     // Another bank gets the reply for a transfer that does not exist.
     let transfer_readers = &["bank-1", "bank-2", "bank-3", "operator", "auditor"];
     let command = json!({"id": Uuid::new_v4(), "action": {"resume_drain": {}}});
+    let approval = json!({"id": Uuid::new_v4(), "subject": {"threshold": {"currency": "EUR"}}});
+    let threshold =
+        json!({"id": Uuid::new_v4(), "action": {"set_approval_threshold": {"currency": "EUR"}}});
     let routes: [(_, _, &[&str]); _] = [
         ("/v1/accounts", Some(opening.clone()), &["bank-1"]),
         ("/v1/accounts/batch", Some(json!({"items": [opening]})), &["bank-1"]),
@@ -68,6 +71,9 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/issuances/batch", Some(json!({"items": [build_supply()]})), &["treasury"]),
         ("/v1/issuances/bulk", Some(bulk), &["treasury"]),
         ("/v1/redemptions", Some(build_supply()), &["treasury"]),
+        ("/v1/approvals", Some(approval), &["treasury"]),
+        ("/v1/approvals", None, &CREDENTIALS[3..6]),
+        ("/v1/admin/commands", Some(threshold), &["treasury"]),
         ("/v1/accounts/lookup", Some(json!({"ids": ["sg:1:1"]})), readers),
         ("/v1/accounts/sg:1:1", None, readers),
         ("/v1/accounts/fra:1:1", None, readers),

@@ -12,6 +12,7 @@ use zledger_types::{
     RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
 };
 
+use super::approvals::Approvals;
 use super::balances::Balances;
 use super::{Checker, LocalWrites, Verdict, fail, require};
 use crate::coverage::Counter;
@@ -22,6 +23,7 @@ pub(super) struct Chain {
     pub headers: Vec<BlockHeader>,
     pub header_tree: Frontier,
     pub balances: Balances,
+    pub approvals: Approvals,
     pub records: BTreeMap<RequestKey, Record>,
     pub signing_points: BTreeMap<u64, SigningPoint>,
     /// The global entries after the last checkpoint.
@@ -281,9 +283,14 @@ impl Checker {
         let (region, position) = (events.region, events.get_next_position());
         self.check_local_write(region, request)?;
         let version = self.get_version(region);
-        let balances = &mut self.chains[region.index()].balances;
+        let Chain { balances, approvals, .. } = &mut self.chains[region.index()];
+        let approvals = match self.rebuild {
+            Some(_) => Ok(None),
+            None => approvals.derive_next(request, events.time_ms),
+        };
         let mut outcome = Outcome::Settled;
         let result = match request.get_operation() {
+            _ if approvals.is_err() => Err(Reason::ApprovalRequired),
             Request::Transfer(transfer) if transfer.credit_account.region() != region => {
                 let destination = transfer.credit_account.region();
                 let channel = &mut self.channels[region.index()][destination.index()];
@@ -309,6 +316,9 @@ impl Checker {
                 self.execute_action(region, position.height, &command.action)
             }
         };
+        if let (Ok(()), Ok(Some(approvals))) = (result, approvals) {
+            self.chains[region.index()].approvals = approvals;
+        }
         let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
         events.push(&Event::Request { request: Cow::Borrowed(request), outcome });
         let Some(key) = request.get_key() else { return Ok(()) };

@@ -27,6 +27,16 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns the outcome that the chain of `region` has for `key`.
+    #[cfg(test)]
+    pub fn find_outcome(
+        &self,
+        region: RegionId,
+        key: &RequestKey,
+    ) -> Option<zledger_types::Outcome> {
+        self.chains[region.index()].records.get(key).map(|record| record.outcome)
+    }
+
     pub(super) fn check_write_error(
         &mut self,
         at: Invocation,

@@ -8,6 +8,7 @@ use zledger_types::{
     MAX_HOLDER_BYTES, ProtocolVersion, RECOVERY_QUORUMS, Reason, is_valid_justification,
 };
 
+use super::approvals::{record_approval, set_threshold};
 use super::readmission::{clear_shortfalls, record_request};
 use super::{AdminContext, change_directory, require};
 
@@ -74,6 +75,12 @@ pub(crate) fn apply_command(
         AdminAction::DeclareLoss { region, justification } => {
             context.list_peers(Some(*region))?;
             require(is_valid_justification(justification), Reason::InvalidCommand)?;
+        }
+        AdminAction::Approve(subject) => {
+            record_approval(&mut next, subject, request.operator, context.time_ms)?;
+        }
+        &AdminAction::SetApprovalThreshold(change) => {
+            set_threshold(&mut next, change, request.operator, context.time_ms)?;
         }
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;

@@ -14,12 +14,12 @@ use crate::region::*;
 
 const SEED_COUNT: u64 = 360;
 const STEP_COUNT: usize = 300;
-const OPERATOR: CredentialId = CredentialId([0; 32]);
+pub const OPERATOR: CredentialId = CredentialId([0; 32]);
 
 /// One region, as both implementations compute it.
-struct Comparison {
+pub struct Comparison {
     genesis: Arc<Genesis>,
-    region: TestRegion,
+    pub region: TestRegion,
     settings: Administration,
     membership: Membership,
     has_global_base: bool,
@@ -31,7 +31,7 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new(version: ProtocolVersion) -> Self {
+    pub fn new(version: ProtocolVersion) -> Self {
         let genesis = Arc::new(create_genesis(version));
         let (ledger, outbox) = (Ledger::new(genesis.clone(), A), MemoryOutbox::default());
         Self {
@@ -66,7 +66,7 @@ impl Comparison {
         }
     }
 
-    fn compare_command(&mut self, operator: CredentialId, action: AdminAction) -> Outcome {
+    pub fn compare_command(&mut self, operator: CredentialId, action: AdminAction) -> Outcome {
         let request = AdminRequest { id: TransferId([0; 16]), operator, action };
         let outcome = self.region.submit(Request::Administer(Box::new(request.clone())));
         let rules = self.create_rules(&self.genesis);
@@ -81,6 +81,20 @@ impl Comparison {
             action => get_variant_name(action),
         };
         self.record_step(kind, result.map_or_else(Reason::as_str, |()| "applied"));
+        outcome
+    }
+
+    /// The auditor's accounts are not part of its `rules`, so their result is the state machine's.
+    pub fn compare_supply_change(&mut self, request: Request) -> Outcome {
+        let outcome = self.region.submit(request.clone());
+        let post = || match outcome {
+            Outcome::Rejected(reason) if reason != Reason::ApprovalRequired => Err(reason),
+            _ => Ok(()),
+        };
+        let rules = self.create_rules(&self.genesis);
+        let result = rules.execute_with_approval(&mut self.settings, &request, post);
+        assert_eq!(outcome, result.map_or_else(Outcome::Rejected, |()| Outcome::Settled));
+        self.record_step("Supply".to_owned(), result.map_or_else(Reason::as_str, |()| "applied"));
         outcome
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the state machine through its public interface.
 
 mod administration;
+mod approvals;
 mod auditor_rules;
 mod bank_report;
 mod cancellation;

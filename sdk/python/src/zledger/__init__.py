@@ -1,5 +1,6 @@
 """A client for the zledger settlement ledger."""
 
+from .approvals import Approvals, ThresholdChange
 from .client import Client
 from .config import Config
 from .errors import (
@@ -33,6 +34,7 @@ from .trust_root import TrustRoot
 
 __all__ = [
     "Account",
+    "Approvals",
     "AuditRecord",
     "Bank",
     "Client",
@@ -59,6 +61,7 @@ __all__ = [
     "Status",
     "StatusReport",
     "SupplyRequest",
+    "ThresholdChange",
     "Transfer",
     "TransferRequest",
     "TrustRoot",

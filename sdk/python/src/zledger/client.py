@@ -31,6 +31,7 @@ from ._replies import (
 )
 from ._transport import Call, Transport
 from ._xml_encoding import decode_document
+from .approvals import Approvals, ThresholdChange
 from .config import Config
 from .errors import (
     InvalidReplyError,
@@ -220,6 +221,42 @@ class Client:
     def redeem_money(self, request: SupplyRequest) -> Outcome:
         """Redeem money from an account, as the treasury."""
         return self._send_request(request.account, "/v1/redemptions", "redemption", request)
+
+    def approve_issuance(self, request: SupplyRequest, approval_id: UUID) -> Outcome:
+        """Let another treasury credential issue the amount of `request` to its account, once.
+
+        The approval lasts 24 hours, and covers neither the id nor the reference of `request`.
+        """
+        item = request.model_dump(mode="json", include={"account", "amount"})
+        content = {"currency": request.currency, "items": [item]}
+        fields = content | {"items": [(request.account, request.amount)]}
+        region = get_region(request.account)
+        return self._send_approval(region, approval_id, "issuance", content, fields)
+
+    def approve_redemption(self, request: SupplyRequest, approval_id: UUID) -> Outcome:
+        """Like `approve_issuance`, for `redeem_money`."""
+        content = request.model_dump(mode="json", exclude={"id", "reference"})
+        fields = content | {"amount": request.amount}
+        region = get_region(request.account)
+        return self._send_approval(region, approval_id, "redemption", content, fields)
+
+    def approve_threshold(self, region: str, change: ThresholdChange, approval_id: UUID) -> Outcome:
+        """Let another treasury credential call `set_approval_threshold` with `change`, once."""
+        content = change.model_dump(mode="json")
+        return self._send_approval(region, approval_id, "threshold", content, dict(change))
+
+    def set_approval_threshold(
+        self, region: str, change: ThresholdChange, command_id: UUID
+    ) -> Outcome:
+        """Apply a `change` that another treasury credential has approved in `region`."""
+        action, content = "set_approval_threshold", change.model_dump(mode="json")
+        return self._send_command(region, command_id, action, content, dict(change))
+
+    def get_approvals(self, region: str) -> Approvals:
+        """Read the thresholds and the open approvals of `region`."""
+        approvals = self._read_document(Call(region, "/v1/approvals"), Approvals)
+        check_field("region", approvals.region, region)
+        return approvals
 
     def suspend_bank(self, region: str, bank: int, command_id: UUID) -> Outcome:
         """Suspend `bank` in `region`, as the operator. `command_id` is the idempotency key."""
@@ -494,6 +531,19 @@ class Client:
         call = Call(region, "/v1/admin/commands", body=body, is_write=True)
         expected = {"id": command_id, **(recorded_fields or fields)}
         return self._execute_write(call, action, command_id, expected)
+
+    def _send_approval(
+        self,
+        region: str,
+        approval_id: UUID,
+        kind: str,
+        content: Mapping[str, object],
+        recorded_fields: Mapping[str, object],
+    ) -> Outcome:
+        body = json.dumps({"id": str(approval_id), "subject": {kind: content}}).encode()
+        call = Call(region, "/v1/approvals", body=body, is_write=True)
+        expected = {"id": approval_id, **recorded_fields}
+        return self._execute_write(call, f"approve_{kind}", approval_id, expected)
 
     def _send_request(self, account: str, path: str, operation: str, request: Request) -> Outcome:
         body, fields = _encode_request(request)

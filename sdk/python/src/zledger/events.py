@@ -39,10 +39,14 @@ REASON_VERSIONS = {
     "too_late": 4,
     "bank_suspended": 4,
     "exceeds_original": 4,
+    "approval_required": 4,
 }
 REASONS = tuple(REASON_VERSIONS)
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
-COMMAND_OPERATIONS = ("change_directory", "suspend_bank", "resume_bank")
+COMMAND_OPERATIONS = (
+    *("change_directory", "suspend_bank", "resume_bank", "set_approval_threshold"),
+    *("approve_issuance", "approve_redemption", "approve_threshold"),
+)
 
 Fields = dict[str, object]
 RequestReaders = Mapping[int, Callable[[], tuple[str, Fields]]]
@@ -126,7 +130,12 @@ class EventDecoder:
     def _read_command(self) -> tuple[str, Fields]:
         """Read an administration command of a type that the client sends."""
         command_id, self._credential = self._read_id(), self._reader.read_bytes(32).hex()
-        readers: RequestReaders = {5: self._read_directory_changes, 14: self._read_suspension}
+        readers: RequestReaders = {
+            5: self._read_directory_changes,
+            14: self._read_suspension,
+            20: self._read_approval,
+            21: lambda: ("set_approval_threshold", self._read_threshold()),
+        }
         operation, fields = self._reader.read_variant(readers)()
         return operation, {"id": command_id, **fields}
 
@@ -141,6 +150,27 @@ class EventDecoder:
         self._reader.raise_version(4)
         fields: Fields = {"bank": self._reader.read_integer(16)}
         return "suspend_bank" if self._reader.read_boolean() else "resume_bank", fields
+
+    def _read_approval(self) -> tuple[str, Fields]:
+        self._reader.raise_version(4)
+        readers: RequestReaders = {
+            0: lambda: ("approve_issuance", self._read_issuance_items()),
+            1: lambda: ("approve_redemption", self._read_approved_redemption()),
+            2: lambda: ("approve_threshold", self._read_threshold()),
+        }
+        return self._reader.read_variant(readers)()
+
+    def _read_approved_redemption(self) -> Fields:
+        code, decimal_count = self._read_currency()
+        account, amount = self._read_item(decimal_count)
+        return {"account": account, "amount": amount, "currency": code}
+
+    def _read_threshold(self) -> Fields:
+        self._reader.raise_version(4)
+        code, decimal_count = self._read_currency()
+        minor_units = self._reader.read_optional(self._reader.read_integer)
+        amount = None if minor_units is None else Decimal(f"{minor_units}E-{decimal_count}")
+        return {"currency": code, "amount": amount}
 
     def _read_attributed_request(self) -> tuple[str, Fields]:
         self._reader.raise_version(4)
@@ -265,11 +295,15 @@ class EventDecoder:
         return {"id": self._read_id(), "account": self._read_account(), **self._read_money()}
 
     def _read_bulk_issuance(self) -> Fields:
-        identifier, (code, decimal_count) = self._read_id(), self._read_currency()
-        items = self._reader.read_list(
-            lambda: (self._read_account(), Decimal(f"{self._read_minor_units()}E-{decimal_count}"))
-        )
-        return {"id": identifier, "currency": code, "items": items}
+        return {"id": self._read_id(), **self._read_issuance_items()}
+
+    def _read_issuance_items(self) -> Fields:
+        code, decimal_count = self._read_currency()
+        items = self._reader.read_list(lambda: self._read_item(decimal_count))
+        return {"currency": code, "items": items}
+
+    def _read_item(self, decimal_count: int) -> tuple[str, Decimal]:
+        return self._read_account(), Decimal(f"{self._read_minor_units()}E-{decimal_count}")
 
     def _read_money(self) -> Fields:
         minor_units, (code, decimal_count) = self._read_minor_units(), self._read_currency()

@@ -145,6 +145,9 @@ fn visit_audited_request(request: &Request, visit: &mut impl FnMut(Term<'_>)) {
 fn visit_command_subjects(action: &AdminAction, mut visit: impl FnMut(BankId, Option<AccountId>)) {
     match action {
         AdminAction::SetSuspension { bank, .. } => visit(*bank, None),
+        AdminAction::Approve(subject) => {
+            subject.get_items().iter().for_each(|item| visit(item.0.bank(), Some(item.0)))
+        }
         AdminAction::SetLimits(change) => {
             change.bank.into_iter().for_each(|bank| visit(bank, None))
         }
