@@ -71,4 +71,9 @@ impl MirrorReader {
     pub(crate) fn publish(&self, contents: Contents) {
         *self.contents.write() = Arc::new(contents);
     }
+
+    /// Applies `update` to the published contents. Reads in progress keep the previous ones.
+    pub(crate) fn update_contents(&self, update: impl FnOnce(&mut Contents)) {
+        update(Arc::make_mut(&mut self.contents.write()));
+    }
 }

@@ -1,7 +1,8 @@
 //! A mirror replica's disk state: one stack of layers per origin, and the checkpoints pinned in them.
 //!
 //! Changes take effect in memory, and become durable together in [`Store::commit`]. After an I/O
-//! error the store must be dropped and opened again.
+//! error the store must be dropped and opened again. Readers get only committed layers, because they
+//! outlive the store, and a failed sync can lose the others.
 
 mod contents;
 mod cursor;
@@ -9,6 +10,8 @@ mod files;
 mod layer;
 mod manifest;
 mod merge;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -275,9 +278,8 @@ impl Store {
     /// Unpins the checkpoints below `number`.
     pub fn set_readable_checkpoint(&mut self, number: u64) {
         if number > self.contents.readable_checkpoint {
-            self.contents.readable_checkpoint = number;
-            self.contents.checkpoints.retain(|pinned| pinned.number >= number);
-            self.reader.publish(self.contents.clone());
+            self.contents.set_readable_checkpoint(number);
+            self.reader.update_contents(|committed| committed.set_readable_checkpoint(number));
         }
     }
 
@@ -320,7 +322,11 @@ impl Store {
         self.merge = None;
         self.files.close_shared_file();
         self.is_dirty = true;
-        self.reader.publish(self.contents.clone());
+        // After an uncommitted merge, `index` differs in the committed layers.
+        self.reader.update_contents(|committed| {
+            let is_kept = |layer: &Arc<Layer>| layer.height() <= self.heights[origin];
+            committed.truncate(origin, committed.layers[origin].partition_point(is_kept));
+        });
     }
 
     /// Merges one chunk. Returns `false` if no merge is due, or the current one is large and

@@ -133,6 +133,12 @@ impl Contents {
         heads.any(|head| head.layer_height == height)
     }
 
+    /// Records that checkpoint `number` is readable, and unpins those below it.
+    pub fn set_readable_checkpoint(&mut self, number: u64) {
+        self.readable_checkpoint = number;
+        self.checkpoints.retain(|pinned| pinned.number >= number);
+    }
+
     /// Discards all but the lowest `layer_count` layers of `origin`, and the checkpoints that
     /// need the discarded ones.
     pub fn truncate(&mut self, origin: usize, layer_count: usize) {
