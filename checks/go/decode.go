@@ -16,7 +16,7 @@ import (
 
 const (
 	formatVersion = 1
-	latestVersion = 4
+	latestVersion = 5
 )
 
 // enum, embedded in a struct, makes the exported fields its variants. Each is a pointer, and

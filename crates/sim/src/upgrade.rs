@@ -1,7 +1,7 @@
 //! A rolling upgrade from the previous release, in the midst of the faults.
 //!
-//! A machine of the older release runs the same code, but its handshakes offer only version 3, so
-//! it neither sends nor receives a later message. The operator is careless: it downgrades machines
+//! A machine of the older release runs the same code, but its handshakes offer only version 3 or 4,
+//! so it neither sends nor receives a later message. The operator is careless: it downgrades machines
 //! again, and asks for the activation at any time.
 
 use std::collections::BTreeMap;
@@ -21,7 +21,6 @@ use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
-const OLD_VERSION: ProtocolVersion = ProtocolVersion::V3;
 const NEW_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 
 /// How far a run's upgrade goes.
@@ -46,13 +45,14 @@ impl UpgradePlan {
 }
 
 /// Returns the version of the trust root. A ledger can reach the previous release without any
-/// activation, so a third of the complete upgrades start below its version.
+/// activation, so a third of the complete upgrades start below version 3.
 pub(crate) fn choose_initial_version(seed: u64) -> ProtocolVersion {
     match (UpgradePlan::choose(seed), seed / 8 % 6) {
         (UpgradePlan::None, _) => NEW_VERSION,
         (UpgradePlan::Complete, 0) => ProtocolVersion::V1,
         (UpgradePlan::Complete, 3) => ProtocolVersion::V2,
-        _ => OLD_VERSION,
+        (_, 2 | 5) => ProtocolVersion::V4,
+        _ => ProtocolVersion::V3,
     }
 }
 
@@ -77,7 +77,12 @@ impl World {
         let is_upgraded = self.scenario.upgrade_plan == UpgradePlan::None
             || self.upgrade.is_finished
             || self.upgrade.upgraded.contains_key(&(address.region, address.replica));
-        if is_upgraded { NEW_VERSION } else { OLD_VERSION }
+        if is_upgraded { NEW_VERSION } else { self.get_old_version() }
+    }
+
+    /// Returns the highest version of the older release.
+    fn get_old_version(&self) -> ProtocolVersion {
+        self.scenario.initial_version.max(ProtocolVersion::MIN_PEER)
     }
 
     /// Returns the version that a handshake between two machines selects.
@@ -137,7 +142,10 @@ impl World {
     /// Upgrades `address` for good if its restore has `entries` that the older release cannot read.
     /// That release would refuse both the backup and the restored directory.
     pub fn install_release_for(&mut self, address: Address, entries: &[Entry]) {
-        if entries.iter().any(is_new_entry) {
+        if entries
+            .iter()
+            .any(|it| ProtocolVersion::of_encoding(&it.payload) > self.get_old_version())
+        {
             let machine = UpgradedMachine { has_new_entry: true };
             self.upgrade.upgraded.insert((address.region, address.replica), machine);
         }
@@ -240,7 +248,7 @@ impl World {
 
     fn list_old_machines(&self) -> Vec<Address> {
         let mut addresses = self.list_addresses();
-        addresses.retain(|&address| self.get_installed_version(address) == OLD_VERSION);
+        addresses.retain(|&address| self.get_installed_version(address) != NEW_VERSION);
         addresses
     }
 
@@ -253,8 +261,4 @@ impl World {
     pub fn create_activation(&mut self) -> Operation {
         self.create_command(AdminAction::ActivateProtocolVersion(NEW_VERSION))
     }
-}
-
-fn is_new_entry(entry: &Entry) -> bool {
-    ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION
 }

@@ -2,7 +2,8 @@
 //!
 //! At protocol version 1 it has the layout that release 0.1 reads. From version 2 on, a marker
 //! takes the position of that layout's first field, and all fields follow. Version 4 has another
-//! marker, and appends the fields that the derived layout skips.
+//! marker, and appends the fields that the derived layout skips. Version 5 has a third, and appends
+//! its own fields to those.
 
 use std::fmt;
 
@@ -14,6 +15,7 @@ use crate::{Administration, ProtocolVersion};
 /// No chain reaches this height.
 const VERSION_2_MARKER: u64 = u64::MAX;
 const VERSION_4_MARKER: u64 = u64::MAX - 1;
+const VERSION_5_MARKER: u64 = u64::MAX - 2;
 
 /// The derived layout.
 struct AllFields<T>(T);
@@ -57,6 +59,9 @@ impl Serialize for Administration {
                 recovery_quorum,
                 approvals,
             );
+            if self.protocol_version >= ProtocolVersion::V5 {
+                return (VERSION_5_MARKER, fields, ()).serialize(serializer);
+            }
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
         if self.protocol_version > ProtocolVersion::V1 {
@@ -69,7 +74,7 @@ impl Serialize for Administration {
 
 impl<'de> Deserialize<'de> for Administration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, LayoutVisitor)
+        deserializer.deserialize_tuple(3, LayoutVisitor)
     }
 }
 
@@ -85,7 +90,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Administration, A::Error> {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
-        if changed_height == VERSION_4_MARKER {
+        if matches!(changed_height, VERSION_4_MARKER | VERSION_5_MARKER) {
             let (
                 AllFields(administration),
                 debit_scopes,
@@ -98,7 +103,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 recovery_quorum,
                 approvals,
             ) = parts.next_element()?.ok_or_else(|| create_error(1))?;
-            return Ok(Administration {
+            let administration = Administration {
                 debit_scopes,
                 drain_countdowns,
                 debited_banks,
@@ -109,7 +114,12 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 recovery_quorum,
                 approvals,
                 ..administration
-            });
+            };
+            if changed_height == VERSION_4_MARKER {
+                return Ok(administration);
+            }
+            let () = parts.next_element()?.ok_or_else(|| create_error(2))?;
+            return Ok(administration);
         }
         if changed_height == VERSION_2_MARKER {
             let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;

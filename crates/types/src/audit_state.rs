@@ -47,7 +47,7 @@ impl Format for AuditState {
     const TAG: Tag = Tag::AuditState;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V4
+        ProtocolVersion::V4.max(self.administration.protocol_version)
     }
 }
 

@@ -28,8 +28,10 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// The version of release 0.4.
     pub const V4: Self = Self(4);
+    /// The version of release 0.5.
+    pub const V5: Self = Self(5);
     /// The highest version that this build supports.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
     /// The lowest version that a peer's release must support. Stored data can have any version.
     pub const MIN_PEER: Self = Self::V3;
     /// What an operator does about a peer below [`Self::MIN_PEER`].

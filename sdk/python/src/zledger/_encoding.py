@@ -10,7 +10,7 @@ from typing import TypeVar
 from .errors import InvalidReceiptError
 
 FIRST_VERSION = 1
-LATEST_VERSION = 4
+LATEST_VERSION = 5
 HASH_BYTES = 32
 SALT_BYTES = 16
 DIGEST_VARIANT = 7

@@ -49,7 +49,7 @@ class _Credential(BaseModel):
 
 
 class _Genesis(BaseModel):
-    version: Literal[1, 2, 3, 4]
+    version: Literal[1, 2, 3, 4, 5]
     regions: list[_Region]
     credentials: list[_Credential] | None = None
 

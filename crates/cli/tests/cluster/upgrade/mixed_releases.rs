@@ -34,7 +34,7 @@ async fn start_deployment(replica_count: u8) -> (Deployment, SemaphorePermit<'st
 #[track_caller]
 fn assert_needs_new_version(result: Result<impl Debug, Error>) {
     let error = result.unwrap_err();
-    let names_version = error.to_string().contains(&format!("protocol version {NEW_VERSION}"));
+    let names_version = error.to_string().contains("protocol version 4");
     assert!(error.has_code(ProblemCode::InvalidRequest) && names_version, "{error}");
 }
 
