@@ -77,7 +77,7 @@ impl Chain {
             outbox: MemoryOutbox::default(),
             traffic: ChannelTraffic { first_height: 1, ..Default::default() },
         };
-        chain.administer(AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+        chain.administer(AdminAction::ActivateProtocolVersion(ProtocolVersion::LATEST));
         let (currency, amount) = ("JPY".parse().unwrap(), Amount::new(1000).unwrap());
         for account in [1, 2].map(|bank| create_account(region, bank)) {
             let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
