@@ -43,7 +43,7 @@ fn proof_waits_for_the_link_while_only_its_destination_has_activated_version_4()
         world.require_operation(source, None, Operation::Prove(key));
         world.wait_for_replies("the proof has the destination's decision")?;
         let versions = [source, destination].map(|region| world.checker.get_version(region));
-        assert_eq!(versions, [ProtocolVersion::V3, ProtocolVersion::V4]);
+        assert_eq!(versions, [ProtocolVersion::V3, ProtocolVersion::LATEST]);
         Ok(())
     });
 }
