@@ -237,6 +237,12 @@ pub fn replay_export(
             report.findings.push(finding);
         }
     }
+    for machine in regions.iter().map(|it| &it.state.machine) {
+        let faults = machine.faults.iter();
+        (report.findings).extend(
+            faults.map(|(kind, detail)| Finding::new(genesis, machine.region, *kind, detail)),
+        );
+    }
     if let Some(tables) = tables
         && report.findings.is_empty()
         && report.unchecked.is_empty()

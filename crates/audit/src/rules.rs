@@ -13,6 +13,7 @@ mod drain;
 mod link;
 mod members;
 mod readmissions;
+mod senders;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
@@ -29,6 +30,7 @@ pub use self::readmissions::{
     find_epoch, find_verdict, is_released_by, record_late_ending, reopen_channel,
     summarize_readmissions,
 };
+pub(crate) use self::senders::find_forged_command;
 
 /// The most credentials, revocations, bank identifiers or settlement accounts of one region.
 const MAX_TABLE_SIZE: usize = 65_536;

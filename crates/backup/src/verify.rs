@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use zledger_replica::decode_block;
+use zledger_replica::{decode_block, require_open_details};
 use zledger_state::{Execution, Ledger, OpenHolds};
 use zledger_types::encoding::Format;
 use zledger_types::{CertifiedHead, Genesis, Hash, MemberSet, Membership};
@@ -80,8 +80,10 @@ pub(crate) fn execute_backup(
     let mut header_hash = genesis.id();
     for entries in archive.read_files() {
         for entry in entries? {
+            let block = decode_block(&entry)?;
+            require_open_details(&block, entry.index, ledger.administration().protocol_version)?;
             let Execution { header_hash: hash, checkpoints, signing_point, .. } =
-                ledger.execute(&decode_block(&entry)?, &mut outbox)?;
+                ledger.execute(&block, &mut outbox)?;
             header_hash = hash;
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {

@@ -170,8 +170,8 @@ pub trait Backend: Send + Sync + 'static {
     /// counts from 1.
     fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>>;
 
-    /// Runs the encoded `step` of a recovery, and returns the encoded report of this replica.
-    fn run_recovery_step(&self, _step: Vec<u8>) -> impl Reply<Vec<u8>> {
+    /// Runs the encoded `step` of a recovery for `sender`, and returns the encoded report of this replica.
+    fn run_recovery_step(&self, _step: Vec<u8>, _sender: CredentialId) -> impl Reply<Vec<u8>> {
         async { Err(ServiceError::Unsupported("the backend has no log to recover".to_owned())) }
     }
 

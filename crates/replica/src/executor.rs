@@ -18,7 +18,9 @@ use zledger_types::{
 use self::outbox::ReadAheadOutbox;
 use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
-use crate::history::{BlockRecord, ExecutedBlock, decode_block, find_capture};
+use crate::history::{
+    BlockRecord, ExecutedBlock, decode_block, find_capture, require_open_details,
+};
 use crate::restore::may_follow_loss;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
@@ -89,6 +91,7 @@ impl Executor {
         let has_stopped_writes = self.execute_implied_stop(entry)?;
         let block = decode_block(entry)?;
         let previous_settings = self.ledger.administration().clone();
+        require_open_details(&block, entry.index, previous_settings.protocol_version)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.context.executor.update(|status| status.executed_time_ms = header.time_ms);

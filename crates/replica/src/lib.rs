@@ -79,7 +79,7 @@ pub use dispatch::ActorKind;
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
-pub use history::decode_block;
+pub use history::{decode_block, require_open_details};
 pub use host_record::{
     CommittedEntry, KeyDirectory, get_host_record_name, load_host_record, remove_host_record,
 };

@@ -34,7 +34,9 @@ use self::replay::LogReplay;
 use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
 use crate::archive::is_archive_error;
 use crate::context::Context;
-use crate::history::{BlockRecord, ExecutedBlock, History, create_rewritten_block_error};
+use crate::history::{
+    BlockRecord, ExecutedBlock, History, create_rewritten_block_error, require_open_details,
+};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -323,6 +325,7 @@ fn verify_next_block(
     let header = match &stored {
         Some(stored) => {
             stored.get_tree()?;
+            require_open_details(&stored.block, index + 1, history.get_initial_version())?;
             stored.report_invalid_roots();
             stored.verify_time_and_seal(chain.time_ms)?;
             stored.record.header

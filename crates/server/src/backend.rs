@@ -182,10 +182,18 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_log(heights)
     }
 
-    async fn run_recovery_step(&self, step: Vec<u8>) -> Result<Vec<u8>, ServiceError> {
+    async fn run_recovery_step(
+        &self,
+        step: Vec<u8>,
+        sender: CredentialId,
+    ) -> Result<Vec<u8>, ServiceError> {
         let step = (RecoveryStep::decode(&step).ok().filter(|_| step.len() <= MAX_STEP_BYTES))
             .ok_or_else(|| ServiceError::Unsupported("the body is no recovery step".to_owned()))?;
-        Ok(self.service.run_recovery_step(step, self.host.list_recorded_sets()).await?.encode())
+        Ok(self
+            .service
+            .run_recovery_step(step, sender, self.host.list_recorded_sets())
+            .await?
+            .encode())
     }
 
     fn read_recorded_heads(&self) -> impl Reply<Cut> {

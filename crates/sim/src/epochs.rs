@@ -72,7 +72,10 @@ impl RecoveryTransport for Services {
             self.base_height.set(record.start.base.index);
             self.has_lossy_start.set(record.start.may_lack_commits);
         }
-        service.run_recovery_step(step, Vec::new()).await.map_err(|error| format!("{error:?}"))
+        service
+            .run_recovery_step(step, Default::default(), Vec::new())
+            .await
+            .map_err(|error| format!("{error:?}"))
     }
 }
 

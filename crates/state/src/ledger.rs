@@ -19,7 +19,8 @@ use crate::balances::Balances;
 use crate::channel::Channel;
 use crate::cross_region::CrossRegionState;
 use crate::rules::{
-    AdminContext, apply_command, authorize_supply_change, execute_member_action, refine_rejection,
+    AdminContext, apply_command, authorize_supply_change, check_attributed_sender,
+    execute_member_action, refine_rejection,
 };
 use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
 
@@ -237,6 +238,7 @@ impl Ledger {
 
     fn execute_attributable_request(&mut self, request: &Request) -> Result<(), Reason> {
         let (administration, unix_ms) = (self.administration(), self.chain.get_unix_ms());
+        check_attributed_sender(administration, request)?;
         // A rebuild's issuances and redemptions are the replica's own.
         let authorization = match self.is_rebuilding() {
             true => None,

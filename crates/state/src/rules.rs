@@ -8,6 +8,7 @@ mod approvals;
 mod directory;
 mod membership;
 mod readmission;
+mod senders;
 
 use zledger_types::{Genesis, Reason, RegionId, Transfer};
 
@@ -18,6 +19,7 @@ pub use self::membership::{
     MemberChangeError, derive_successor, execute_member_action, record_member_set,
 };
 pub(crate) use self::readmission::{apply_rebuild_step, record_adoption};
+pub(crate) use self::senders::check_attributed_sender;
 
 /// The block in which a command is executed.
 #[derive(Clone, Copy, Debug)]

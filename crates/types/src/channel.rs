@@ -271,7 +271,11 @@ impl ChannelBatch {
             Stream::Outcomes => Self::Outcomes(OutcomeBatch::decode(bytes).ok()?),
         };
         let is_valid = match &channel_batch {
-            Self::Holds(holds) => holds.is_valid(head.region, peer),
+            // The destination's replicas would take a block with such a hold for a rewritten one.
+            Self::Holds(holds) => {
+                holds.is_valid(head.region, peer)
+                    && !holds.transfers.iter().any(Transfer::has_concealed_details)
+            }
             Self::Outcomes(outcomes) => outcomes.is_valid(),
         };
         let limit = head.channels.get(peer.index())?.get_count(stream);

@@ -66,6 +66,13 @@ impl Transfer {
         self.reference.as_ref()?.get_details()
     }
 
+    /// Returns whether the transfer has only the digest of its details.
+    #[inline]
+    pub fn has_concealed_details(&self) -> bool {
+        matches!(self.reference.as_deref(), Some(Reference::Detailed(_)))
+            && self.get_details().is_none()
+    }
+
     /// Returns the length of the open details, or 0.
     #[inline]
     pub fn count_details_bytes(&self) -> usize {

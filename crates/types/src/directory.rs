@@ -62,6 +62,13 @@ pub enum DebitScope {
     Any,
 }
 
+impl DirectoryChange {
+    /// Returns whether the change can alter the accounts of a payment or let it be paid twice.
+    pub fn affects_routing(&self) -> bool {
+        !matches!(self, Self::AddBank { .. } | Self::SetDebitScope(_, DebitScope::HomeChecked))
+    }
+}
+
 impl Directory {
     /// Returns the directory with which every region starts.
     pub fn new(genesis: &Genesis) -> Self {

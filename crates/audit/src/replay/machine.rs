@@ -22,6 +22,7 @@ use super::global_log::GlobalLog;
 use super::keys::KeyRuns;
 use super::spill::{BlockHashes, Spill};
 use super::{Fault, require_rule};
+use crate::FindingKind;
 use crate::record_file::RecordFile;
 use crate::rules::{self, BlockRules};
 
@@ -52,6 +53,9 @@ pub struct Machine {
     /// What each replayed rebuild has listed, by epoch.
     #[serde(skip)]
     pub lost_writes: std::collections::BTreeMap<u32, Vec<zledger_types::LostWrite>>,
+    /// The first fault of each kind after which the replay can continue.
+    #[serde(skip)]
+    pub faults: Vec<(FindingKind, String)>,
     last_hash: Hash,
     time_ms: u64,
     accounts_height: u64,
@@ -78,6 +82,7 @@ impl Machine {
             roots: StateRoots::default(),
             backed_supply: Default::default(),
             lost_writes: Default::default(),
+            faults: Vec::new(),
             last_hash: genesis.id(),
             time_ms: 0,
             accounts_height: 0,
@@ -91,13 +96,14 @@ impl Machine {
             &self.roots,
             &self.backed_supply,
             &self.lost_writes,
+            &self.faults,
         ))?;
         self.channels.iter().try_for_each(|channel| channel.save_extension(file))
     }
 
     /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
     pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> std::io::Result<()> {
-        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes) =
+        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes, self.faults) =
             file.read_value(offset)?;
         self.channels.iter_mut().try_for_each(|channel| channel.load_extension(file, offset))
     }
@@ -121,7 +127,11 @@ impl Machine {
         require_rule(block.events.is_sorted_by_key(|event| !is_request(event)), || {
             format!("block {height} has a request after a command")
         })?;
+        if let Some(cause) = rules::find_forged_command(&block.events) {
+            self.record_fault(FindingKind::RuleViolation, format!("block {height}: {cause}"));
+        }
         for (index, event) in block.events.iter().enumerate() {
+            self.check_details(event)?;
             let result = self.check_batch_proof(&block.events[index..]);
             result.and_then(|()| self.apply_event(genesis, event, spill)).map_err(|fault| {
                 match fault {
@@ -148,6 +158,31 @@ impl Machine {
         self.extend_roots(block, head.as_ref());
         let head = head.map_or_else(Hash::default, |head| head.compute_hash());
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
+    }
+
+    fn record_fault(&mut self, kind: FindingKind, detail: String) {
+        if self.faults.iter().all(|(known, _)| *known != kind) {
+            self.faults.push((kind, detail));
+        }
+    }
+
+    /// Both forms of details have the same hash, but a chain has only the open one. Without it, the
+    /// channel batches of a cross-region transfer cannot be recomputed.
+    fn check_details(&mut self, event: &Event) -> Result<(), Fault> {
+        let Some(transfer) = event.get_transfer().filter(|it| it.has_concealed_details()) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "block {}: the details of transfer {} were replaced by their digest",
+            self.headers.size(),
+            transfer.id
+        );
+        if !matches!(event, Event::Request { outcome: Outcome::Settled | Outcome::Rejected(_), .. })
+        {
+            return Err(Fault::Hash(detail));
+        }
+        self.record_fault(FindingKind::HashMismatch, detail);
+        Ok(())
     }
 
     fn close_channel_batches(

@@ -5,7 +5,7 @@ use zledger_types::{
     Request, ThresholdChange,
 };
 
-use super::{BlockRules, DAY_MS, require, require_valid};
+use super::{BlockRules, DAY_MS, require, require_valid, senders};
 
 const MAX_APPROVAL_COUNT: usize = 256;
 const MAX_ITEMS_PER_APPROVAL: usize = 8192;
@@ -20,6 +20,7 @@ impl BlockRules<'_> {
         request: &Request,
         post: impl FnOnce() -> Result<(), Reason>,
     ) -> Result<(), Reason> {
+        senders::evaluate_attributed_sender(settings, request)?;
         let subject = match request.get_operation() {
             Request::Issue(it) => {
                 ApprovalSubject::Issuance(it.currency, vec![(it.account, it.amount)])

@@ -9,7 +9,7 @@ use zledger_types::{
 
 use super::{
     BlockRules, DAY_MS, MAX_BANK_NUMBER, credentials, drain, members, readmissions, require,
-    require_valid,
+    require_valid, senders,
 };
 
 pub(super) const MAX_TIME_RESET_COUNT: u16 = 8191;
@@ -30,6 +30,7 @@ impl BlockRules<'_> {
             AdminAction::ActivateProtocolVersion(version) => settings.protocol_version <= *version,
             _ => action.get_version() <= settings.protocol_version,
         })?;
+        senders::evaluate_command_sender(settings, *operator, action)?;
         self.execute_action(settings, membership, request)?;
         drain::convert_drain_limits(settings, self.unix_ms);
         settings.changed_height = self.height;

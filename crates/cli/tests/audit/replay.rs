@@ -980,3 +980,57 @@ fn heads_above_the_export_of_their_region_are_reported_as_not_verified() {
     let expected = format!("not verified: whether fra still has its head at height {height}");
     assert!(run.stdout.contains(&expected), "{run:?}");
 }
+
+/// Returns honest chains in which the transfer `index` of round 5 in `sg` has details.
+fn execute_rounds_with_details(index: usize) -> Vec<Chain> {
+    execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if let (SG, 5, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.get_mut(index))
+        {
+            let details = TransferDetails::Open { salt: [1; 16], text: "Debtor Ltd".into() };
+            *transfer = transfer.clone().with_details(details);
+        }
+    })
+}
+
+#[test]
+fn details_that_were_replaced_by_their_digest_are_a_hash_mismatch() {
+    // A settled and a rejected local transfer, a hold and its credit.
+    for (index, region) in [(0, SG), (2, SG), (3, SG), (3, FRA)] {
+        let mut chains = execute_rounds_with_details(index);
+        export_and_replay(chains.clone()).expect_success();
+        let events = chains[region.index()].blocks.iter_mut().flat_map(|it| &mut it.events);
+        events.for_each(Event::conceal_details);
+        let run = export_and_replay(chains);
+        run.expect_findings(&[NAMES[region.index()]], "hash_mismatch", "replaced by their digest");
+        assert_eq!(run.stdout.contains("unchecked"), index == 3, "{run:?}");
+    }
+}
+
+#[test]
+fn command_that_no_recovery_sends_is_named_and_the_replay_continues() {
+    let signer = execute_rounds(1)[0].create_signer(0);
+    let replay_first_block = |commands: &[(u8, AdminAction)]| {
+        replay_edited(|region, round, block| {
+            if (region, round) != (SG, 5) || block.requests.is_empty() {
+                return;
+            }
+            for (index, (sender, action)) in (100..).zip(commands) {
+                let (id, operator) = (create_id(5, index), CredentialId([*sender; 32]));
+                let command = AdminRequest { id, operator, action: action.clone() };
+                block.requests.push(Request::Administer(command.into()));
+            }
+            let reason = "epoch 1 starts after height 16; no block is lost: case 4711".to_owned();
+            let statement = DiskStatement { region, incarnation: 1 << 44, time_ms: 1, reason };
+            let attestation = DiskAttestation::new(statement, &signer).into();
+            block.commands.push(Command::Control(Control::RecordAttestation(attestation)));
+        })
+    };
+    let create_revocation = |byte| AdminAction::RevokeCredential(CredentialId([byte; 32]));
+    replay_first_block(&[(1, create_revocation(8)), (1, create_revocation(9))]).expect_success();
+    for second in [(2, create_revocation(9)), (1, AdminAction::ChangeDirectory(Vec::new()))] {
+        let run = replay_first_block(&[(1, create_revocation(8)), second]);
+        run.expect_findings(&["sg"], "rule_violation", "the recovery of epoch 1 recorded");
+        assert!(!run.stdout.contains("unchecked"), "{run:?}");
+    }
+}

@@ -8,7 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 
-use super::{Caller, Shared};
+use super::{Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role},
@@ -30,11 +30,11 @@ use crate::{
 )]
 pub(crate) async fn run_recovery_step<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::Administer)?;
-    let report = service.backend.run_recovery_step(body.into()).await?;
+    check_role(identity.principal, Operation::Administer)?;
+    let report = service.backend.run_recovery_step(body.into(), identity.credential).await?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], report).into_response())
 }

@@ -6,10 +6,11 @@ use std::io;
 use zledger_consensus::{
     DiskOrigin, Entry, LogReport, MAX_EPOCH_NUMBER, get_epoch_number, has_epoch_boundary,
 };
+use zledger_merkle::compute_tree_head;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminAction, Block, Command, Control, DiskAttestation, DiskStatement, ProtocolVersion,
-    QuarantineKind, Request,
+    QuarantineKind, Request, TreeHead,
 };
 
 use super::{ConsensusActor, ConsensusActorMessage};
@@ -18,6 +19,9 @@ use crate::epoch::{EpochRecord, RecoveryStep};
 use crate::health::create_quarantine_error;
 
 const NOTICE_INTERVAL_US: u64 = 500_000;
+/// How far a process is sealed above the epoch of its first seal. Numbers are finite, so without a
+/// limit, an API credential alone could make every later recovery impossible.
+const MAX_SEAL_DISTANCE: u64 = 256;
 
 pub(super) struct EpochState {
     /// The id of the last epoch that this replica has started or joined, or 0.
@@ -29,6 +33,8 @@ pub(super) struct EpochState {
     /// The epoch for which this process was sealed. No other may start it, because its disk may be
     /// a copy from before an earlier start.
     sealed_id: Option<u64>,
+    /// The highest epoch number for which this process may be sealed, from its first seal on.
+    max_seal_number: Option<u64>,
     next_notice_us: u64,
 }
 
@@ -36,7 +42,14 @@ impl EpochState {
     /// `executed_term` is that of a snapshot, whose signing point follows its epoch's first block.
     pub fn new(started_id: u64, executed_term: u64) -> Self {
         let is_open = executed_term >= started_id;
-        Self { started_id, last_term: executed_term, is_open, sealed_id: None, next_notice_us: 0 }
+        Self {
+            started_id,
+            last_term: executed_term,
+            is_open,
+            sealed_id: None,
+            max_seal_number: None,
+            next_notice_us: 0,
+        }
     }
 
     /// Takes each committed entry, in order. Returns whether it is the first of the epoch.
@@ -60,6 +73,14 @@ impl ConsensusActor {
                 return Ok(Err("the replica takes no part in its region".to_owned()));
             }
             RecoveryStep::Seal(id) if log.epoch.can_seal(id, log.term) => {
+                let own_number = get_epoch_number(log.epoch.id.max(log.term));
+                let max_number =
+                    *self.epoch_state.max_seal_number.get_or_insert(own_number + MAX_SEAL_DISTANCE);
+                if get_epoch_number(id) > max_number {
+                    return Ok(Err(format!(
+                        "the replica is sealed for no epoch above {max_number} until it is restarted"
+                    )));
+                }
                 tracing::warn!(epoch = get_epoch_number(id), "an operator sealed the replica");
                 context.health.store_epoch_id(id)?;
                 context.cluster_id.set_epoch_id(id);
@@ -80,7 +101,9 @@ impl ConsensusActor {
                 let start = record.start;
                 context.health.store_epoch_record(*record)?;
                 self.consensus.start_epoch(start);
-                self.epoch_state = EpochState::new(start.id, self.epoch_state.last_term);
+                let EpochState { last_term, max_seal_number, .. } = self.epoch_state;
+                self.epoch_state =
+                    EpochState { max_seal_number, ..EpochState::new(start.id, last_term) };
                 self.disk.has_stored_proof = false;
                 context.participation.end_offer_wait();
             }
@@ -105,7 +128,11 @@ impl ConsensusActor {
         if executed_height == self.consensus.get_status().last_index
             && let Some(record) = self.context.health.get_epoch_record()
         {
-            self.consensus.propose(self.build_first_block(&record).encode().into());
+            let tree = compute_tree_head(&self.context.history.files.blocks.tree, executed_height);
+            let Ok(tree) = tree.inspect_err(|it| _ = self.context.health.record_failure(it)) else {
+                return false;
+            };
+            self.consensus.propose(self.build_first_block(&record, tree).encode().into());
             if let Some((_, batcher)) = &mut self.leader_state {
                 batcher.outdate_lookups(executed_height + 1);
             }
@@ -114,7 +141,7 @@ impl ConsensusActor {
     }
 
     /// The operator's statement may be false, so the block treats every epoch as one with a loss.
-    fn build_first_block(&self, record: &EpochRecord) -> Block {
+    fn build_first_block(&self, record: &EpochRecord, block_tree: TreeHead) -> Block {
         let view = self.context.history.get_view();
         let mut commands = self.list_fence_commands();
         let is_resumption = |request: &Request| {
@@ -137,7 +164,7 @@ impl ConsensusActor {
             let attestation = Box::new(DiskAttestation::new(statement, &signer));
             commands.push(Command::Control(Control::RecordAttestation(attestation)));
         }
-        Block { requests: record.requests.clone(), commands, ..Block::default() }
+        Block { requests: record.assign_request_ids(block_tree), commands, ..Block::default() }
     }
 
     /// Sends the record to the replicas that may be outside the epoch. Before its first block, a

@@ -15,9 +15,13 @@ pub use coordinator::{
 };
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{EpochStart, LogReport, get_epoch_number};
+use zledger_merkle::hash_leaf;
 use zledger_storage::Disk;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, MemberSet, ProtocolVersion, PublicKey, RegionId, Request, TreeHead};
+use zledger_types::{
+    AdminAction, CredentialId, Hash, MemberSet, ProtocolVersion, PublicKey, RegionId, Request,
+    TransferId, TreeHead,
+};
 
 use crate::CommittedEntry;
 use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
@@ -41,7 +45,7 @@ pub struct EpochRecord {
     pub statement: String,
     /// The hashes of the member sets that the base lacks.
     pub lost_sets: Vec<Hash>,
-    /// The commands of the epoch's first block.
+    /// The commands of the epoch's first block. Its leader replaces their ids.
     pub requests: Vec<Request>,
 }
 
@@ -68,9 +72,25 @@ impl EpochRecord {
 
     pub(crate) fn validate(&self) -> Result<(), String> {
         validate_statement(&self.statement)?;
-        let is_command = |request: &Request| matches!(request, Request::Administer(_));
-        (self.requests.iter().all(is_command).then_some(()))
-            .ok_or_else(|| "the first block of an epoch has only operators' commands".to_owned())
+        let is_permitted = |request: &Request| matches!(request, Request::Administer(it) if is_recovery_action(&it.action));
+        self.requests.iter().all(is_permitted).then_some(()).ok_or_else(|| {
+            "the first block of an epoch may only repeat changes of credentials and resume local \
+             writes; send other commands to /v1/admin/commands"
+                .to_owned()
+        })
+    }
+
+    /// Returns `requests` with ids that follow from `block_tree`, the tree of all earlier blocks. No
+    /// leader has looked up the sender's ids, and no earlier block can contain a hash of itself.
+    pub(crate) fn assign_request_ids(&self, block_tree: TreeHead) -> Vec<Request> {
+        let mut requests = self.requests.clone();
+        for (index, request) in (0_u64..).zip(&mut requests) {
+            if let Request::Administer(command) = request {
+                let hash = hash_leaf(&[&block_tree.root.0[..], &index.to_le_bytes()].concat());
+                command.id = TransferId(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+            }
+        }
+        requests
     }
 
     /// Returns the later of the intact copies.
@@ -83,6 +103,18 @@ impl EpochRecord {
         FILE_NAMES
             .into_iter()
             .try_for_each(|name| replace_checksummed_file(disk, name, &self.encode()))
+    }
+}
+
+/// Any other action has checks in the API or in the leader, which an epoch's first block bypasses.
+fn is_recovery_action(action: &AdminAction) -> bool {
+    match action {
+        AdminAction::RecordInitialCredentials(credentials) => credentials.is_empty(),
+        AdminAction::IssueCredential { replaces: None, .. }
+        | AdminAction::RevokeCredential(_)
+        | AdminAction::ActivateProtocolVersion(ProtocolVersion::V2)
+        | AdminAction::ResumeLocalWrites => true,
+        _ => false,
     }
 }
 
@@ -112,6 +144,17 @@ pub enum RecoveryStep {
 impl RecoveryStep {
     /// Asks for a report without any comparison.
     pub const REPORT: Self = Self::Report { heights: Vec::new(), block_trees: Vec::new() };
+
+    /// Fails if the step has a command in the name of a credential other than `sender`.
+    pub(crate) fn check_sender(&self, sender: CredentialId) -> Result<(), String> {
+        let Self::Start(record) = self else { return Ok(()) };
+        match record.requests.iter().filter_map(Request::get_credential).find(|it| *it != sender) {
+            Some(named) => {
+                Err(format!("credential {sender} sent a command in the name of {named}"))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 impl Format for RecoveryStep {

@@ -12,8 +12,8 @@ use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
 use zledger_types::{
-    Block, BlockHeader, Command, Event, Hash, PackedHolds, QuarantineKind, Receipt,
-    ReplicaSignature, Signer, Transfer, compute_event_leaves,
+    Block, BlockHeader, Command, Event, Hash, PackedHolds, ProtocolVersion, QuarantineKind,
+    Receipt, ReplicaSignature, Request, Signer, Transfer, compute_event_leaves,
 };
 
 use super::event_path;
@@ -49,6 +49,32 @@ pub fn decode_block(entry: &Entry) -> io::Result<Block> {
         DecodeError::Version { .. } => error.into(),
         _ => create_rewritten_block_error(entry.index, error),
     })
+}
+
+/// Fails if a new transfer in the block at `height` has only the digest of its details, which leaves
+/// every hash unchanged. `version` is active before the block. Release 0.4 executed such blocks, and
+/// the auditor's replay reports them.
+pub fn require_open_details(
+    block: &Block,
+    height: u64,
+    version: ProtocolVersion,
+) -> io::Result<()> {
+    if version < ProtocolVersion::V5 {
+        return Ok(());
+    }
+    let requested = block.requests.iter().filter_map(|request| match request {
+        Request::Transfer(transfer) => Some(transfer),
+        _ => None,
+    });
+    let delivered =
+        block.commands.iter().filter_map(Command::get_holds).flat_map(|it| &it.1.transfers);
+    match requested.chain(delivered).find(|transfer| transfer.has_concealed_details()) {
+        Some(Transfer { id, .. }) => Err(create_rewritten_block_error(
+            height,
+            format_args!("the details of transfer {id} were replaced by their digest"),
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Returns the error for a block that has valid checksums but is not the one that was committed.

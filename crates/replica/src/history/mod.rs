@@ -44,8 +44,8 @@ use zledger_types::{
     ProtocolVersion, RequestKey,
 };
 
-pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
+pub use self::block::{decode_block, require_open_details};
 use self::bounded_cache::BoundedCache;
 use self::digests::BlockDigests;
 pub(crate) use self::event_source::EventSource;

@@ -6,7 +6,7 @@ use futures_channel::oneshot;
 use zledger_consensus::LogSource;
 use zledger_merkle::compute_tree_head;
 use zledger_types::service::ServiceError;
-use zledger_types::{Hash, MemberSet, TreeHead};
+use zledger_types::{CredentialId, Hash, MemberSet, TreeHead};
 
 use super::Service;
 use crate::commit_record::load_commit_index;
@@ -18,12 +18,15 @@ use crate::{ConsensusInput, Ports};
 const MAX_COMPARISON_COUNT: usize = 1024;
 
 impl<P: Ports> Service<P> {
-    /// Runs `step`. `recorded_sets` are the member sets that the host keeps beside the signing key.
+    /// Runs `step`, which the operator's credential `sender` has sent. `recorded_sets` are the member
+    /// sets that the host keeps beside the signing key.
     pub async fn run_recovery_step(
         &self,
         step: RecoveryStep,
+        sender: CredentialId,
         recorded_sets: Vec<MemberSet>,
     ) -> Result<ReplicaReport, ServiceError> {
+        step.check_sender(sender).map_err(ServiceError::Unsupported)?;
         let (heights, block_trees) = match &step {
             RecoveryStep::Report { heights, block_trees } => (heights.clone(), block_trees.clone()),
             _ => Default::default(),

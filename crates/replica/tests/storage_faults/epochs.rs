@@ -8,10 +8,12 @@ use zledger_replica::epoch::{
 };
 use zledger_replica::{DiskOrigin, Service};
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::{AuditTree, ProtocolVersion, QuarantineKind};
+use zledger_types::{AuditTree, CredentialId, ProtocolVersion, QuarantineKind};
 
 use crate::corruption::list_segments;
 use crate::region::{Region, TestPorts, assert_waiting};
+
+const OPERATOR: CredentialId = CredentialId([0; 32]);
 
 struct Services {
     services: BTreeMap<u8, Service<TestPorts>>,
@@ -24,7 +26,7 @@ impl RecoveryTransport for Services {
         if matches!(step, RecoveryStep::Start(_)) && self.unstarted.contains(&replica) {
             return Err("the connection was lost".to_owned());
         }
-        let report = self.services[&replica].run_recovery_step(step, Vec::new()).await;
+        let report = self.services[&replica].run_recovery_step(step, OPERATOR, Vec::new()).await;
         report.map_err(|error| error.to_string())
     }
 }
@@ -218,7 +220,7 @@ fn interrupted_recovery_of_a_running_region_is_repeated_without_a_loss() {
         let mut region = Region::create(3, 20);
         for index in 0..sealed_count {
             let service = region.get_service(index);
-            let step = service.run_recovery_step(RecoveryStep::Seal(1 << 44), Vec::new());
+            let step = service.run_recovery_step(RecoveryStep::Seal(1 << 44), OPERATOR, Vec::new());
             region.run_to_completion(step).unwrap();
         }
         region.start(0);
@@ -240,7 +242,7 @@ fn replaced_disk_starts_only_after_the_disks_that_exclude_a_loss() {
     // The seal keeps the region from resuming by itself.
     cut_power_and_start(&mut region, &[0, 1]);
     let service = region.get_service(1);
-    let seal = service.run_recovery_step(RecoveryStep::Seal(1 << 44), Vec::new());
+    let seal = service.run_recovery_step(RecoveryStep::Seal(1 << 44), OPERATOR, Vec::new());
     region.run_to_completion(seal).unwrap();
     region.start(2);
     region.run_for(3000);
@@ -261,7 +263,7 @@ fn start_is_refused_after_a_restart() {
     let record = run_recovery(&mut region, None, &[]).unwrap().record;
     region.start(0);
     let service = region.get_service(0);
-    let step = service.run_recovery_step(RecoveryStep::Start(record.into()), Vec::new());
+    let step = service.run_recovery_step(RecoveryStep::Start(record.into()), OPERATOR, Vec::new());
     let error = region.run_to_completion(step).unwrap_err();
     assert!(error.to_string().contains("not sealed"), "{error}");
 }

@@ -23,6 +23,7 @@ mod proofs;
 mod quarantine;
 mod read_errors;
 mod recovery_quorum;
+mod recovery_rights;
 mod region;
 mod rejoin;
 mod release_plans;

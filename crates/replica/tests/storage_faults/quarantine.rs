@@ -2,7 +2,9 @@
 
 use zledger_replica::DiskOrigin;
 use zledger_storage::Disk;
-use zledger_types::{AuditTree, BankId, QuarantineKind, TransferId};
+use zledger_types::{
+    AuditTree, BankId, ProtocolVersion, QuarantineKind, Request, TransferDetails, TransferId,
+};
 
 use crate::corruption::{remove_files, rewrite_first_transfer, rewrite_log};
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
@@ -135,4 +137,32 @@ fn resend_is_not_looked_up_in_an_execution_that_no_head_has_confirmed() {
     assert!(region.submit(0, vec![build_transfer(77, get_account(0, 2))]).is_err());
     region.run_for(1000);
     assert_eq!(read_payee_balance(&mut region), 300);
+}
+
+/// Release 0.4 executed such a block, so a ledger of its version must still run.
+#[test]
+fn details_that_were_replaced_by_their_digest_are_a_rewrite_from_version_5_on() {
+    // Both forms have 33 bytes.
+    let (salt, text) = ([9; 16], "Debtor Ltd 4711");
+    let open = [&[6][..], &salt, &[15], text.as_bytes()].concat();
+    let digest = zledger_merkle::hash_leaf(&[&salt[..], text.as_bytes()].concat());
+    for (version, has_snapshot) in
+        [(ProtocolVersion::V4, false), (ProtocolVersion::V5, false), (ProtocolVersion::V5, true)]
+    {
+        let mut region = Region::create_at_version(3, 4, version);
+        let Request::Transfer(transfer) = build_transfer(9999, get_account(0, 2)) else { panic!() };
+        let transfer = transfer.with_details(TransferDetails::Open { salt, text: text.into() });
+        region.submit(0, vec![Request::Transfer(transfer)]).unwrap();
+        region.send_transfers(300);
+        region.kill(0);
+        rewrite_log(&region.machines[0].disk, &open, &[&[7][..], &digest.0].concat());
+        if !has_snapshot {
+            remove_files(&region.machines[0].disk, "snapshot");
+        }
+        region.start(0);
+        region.run_for(6000);
+        let cause = region.get_status(0).storage.quarantine.map(|it| it.cause);
+        let is_reported = cause.as_ref().map(|it| it.contains("replaced by their digest"));
+        assert_eq!(is_reported, (version == ProtocolVersion::V5).then_some(true), "{cause:?}");
+    }
 }

@@ -10,6 +10,7 @@ use zledger_types::{
 
 use super::approvals::{record_approval, set_threshold};
 use super::readmission::{clear_shortfalls, record_request};
+use super::senders::check_command_sender;
 use super::{AdminContext, change_directory, require};
 
 /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
@@ -28,6 +29,7 @@ pub(crate) fn apply_command(
         is_activation || request.action.get_version() <= current.protocol_version,
         Reason::InvalidCommand,
     )?;
+    check_command_sender(current, request.operator, &request.action)?;
     let mut next = Administration { changed_height: context.height, ..current.clone() };
     match &request.action {
         AdminAction::SetLinkSettings(settings) => {

@@ -214,3 +214,22 @@ fn random_requests_have_the_same_results_for_the_auditor() {
     let reasons = [Reason::ApprovalRequired, Reason::CredentialRevoked, Reason::SupplyCapExceeded];
     assert!(reasons.iter().all(|&reason| outcomes.contains(&Rejected(reason))));
 }
+
+#[test]
+fn request_in_the_name_of_another_role_is_rejected_from_version_5_on() {
+    let mut region = Comparison::with_threshold(100);
+    let routing = DirectoryChange::RemoveSettlementAccount(BankId(1), get_euro());
+    let routing = AdminAction::ChangeDirectory(vec![routing]);
+    let (id, account) = (TransferId([0; 16]), create_id(A, 1));
+    let freeze = StatusChange { id, account, action: AccountAction::Freeze, is_by_operator: true };
+    for (version, expected) in
+        [(ProtocolVersion::V4, Settled), (ProtocolVersion::V5, Rejected(Reason::RoleMismatch))]
+    {
+        region.compare_command(OPERATOR, AdminAction::ActivateProtocolVersion(version));
+        assert_eq!(region.compare_command(OPERATOR, routing.clone()), expected);
+        assert_eq!(region.compare_command(SENDER, AdminAction::ResumeDrain(None)), expected);
+        assert_eq!(region.send_subject(OPERATOR, &create_issuance(1)), expected);
+        let request = Request::ChangeAccount(freeze).with_credential(SENDER);
+        assert_eq!(region.compare_supply_change(request), expected);
+    }
+}

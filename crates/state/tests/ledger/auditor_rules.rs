@@ -13,6 +13,7 @@ use self::generator::{Generator, create_genesis};
 use crate::region::*;
 
 const SEED_COUNT: u64 = 360;
+const VERSION_5_SEED_COUNT: u64 = 60;
 const STEP_COUNT: usize = 300;
 pub const OPERATOR: CredentialId = CredentialId([0; 32]);
 
@@ -243,10 +244,10 @@ fn get_variant_name(value: &impl std::fmt::Debug) -> String {
 #[test]
 fn random_commands_have_the_same_results_and_effects() {
     let mut coverage = BTreeSet::new();
-    for seed in 0..SEED_COUNT {
+    for seed in 0..SEED_COUNT + VERSION_5_SEED_COUNT {
         println!("seed {seed}");
-        let mut comparison =
-            Comparison::new(ProtocolVersion([1, 2, 3, 4, 4, 4][seed as usize % 6]));
+        let version = if seed < SEED_COUNT { [1, 2, 3, 4, 4, 4][seed as usize % 6] } else { 5 };
+        let mut comparison = Comparison::new(ProtocolVersion(version));
         let mut generator = Generator::new(seed);
         (0..STEP_COUNT).for_each(|_| comparison.compare_random_step(&mut generator));
         comparison.compare_derived_values();

@@ -461,7 +461,11 @@ impl Backend for MemoryBackend {
         Ok(self.get_membership())
     }
 
-    async fn run_recovery_step(&self, step: Vec<u8>) -> Result<Vec<u8>, ServiceError> {
+    async fn run_recovery_step(
+        &self,
+        step: Vec<u8>,
+        _: CredentialId,
+    ) -> Result<Vec<u8>, ServiceError> {
         Ok(step)
     }
 
