@@ -24,11 +24,11 @@ pub(crate) fn apply_command(
         !current.credentials.revoked.contains_key(&request.operator),
         Reason::CredentialRevoked,
     )?;
-    let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
-    require(
-        is_activation || request.action.get_version() <= current.protocol_version,
-        Reason::InvalidCommand,
-    )?;
+    let has_valid_version = match request.action {
+        AdminAction::ActivateProtocolVersion(version) => version >= current.protocol_version,
+        ref action => action.get_version() <= current.protocol_version,
+    };
+    require(has_valid_version, Reason::InvalidCommand)?;
     check_command_sender(current, request.operator, &request.action)?;
     let mut next = Administration { changed_height: context.height, ..current.clone() };
     match &request.action {
@@ -136,7 +136,6 @@ pub(crate) fn apply_command(
             }
         }
         &AdminAction::ActivateProtocolVersion(version) => {
-            require(version >= current.protocol_version, Reason::InvalidCommand)?;
             next.protocol_version = version;
             if current.protocol_version < ProtocolVersion::V4 && version >= ProtocolVersion::V4 {
                 next.has_resumed_local_writes = false;
