@@ -19,7 +19,7 @@ time its request is ordered, so two replicas could each return the whole amount.
 | **The n-th return has an id derived from the original and n** | Chosen |
 
 The ledger already gives an id one outcome, through leader changes and restarts, so a derived id is
-a compare-and-swap. A replica reads all of an original's ids, and submits after the highest used one.
+a compare-and-swap. A replica reads all of an original's ids, and submits under the first free one after the last return.
 It then reads again: if another request won, it adds that one to its total and goes on. Whoever records
 number n has therefore read all of 1 to n-1. A held return counts as paid, and can only become
 settled or refunded, so a stale status never understates the total.
@@ -32,6 +32,11 @@ The bank's own key is inside the record, and the same read finds a resend. The c
   invisible to a read of transfers, which is why an id that was submitted to counts as used.
 
 Only the credited account's region orders returns, because ids are unique per region.
+
+Release 0.4 submitted after the highest *used* id. A bank's transfer under a later id then let two concurrent returns take different
+numbers ([bug 305](bugs/bug-305-returns-exceed-original.md)). Now another request under a derived id only removes that id from the sequence: whoever has read the
+same returns reaches the same first free id, or loses against a used one and reads again. A separate id space would need a new request key in every index and
+verifier, and would protect nothing before its activation. It was not built.
 
 ## An excess is recorded
 

@@ -49,8 +49,8 @@ pub use proof::{ProvenTransfer, verify_proof_document};
 pub use readable::decode_evidence;
 pub use receipt::{ProvenEvent, ReplyVerifier, SavedReply, verify_reply};
 pub use replay::{
-    ChannelReport, IncidentReport, RegionSummary, ReplayOptions, ReplayReport, TableOptions,
-    TableReport, replay_export,
+    ChannelReport, ExcessReturn, IncidentReport, RegionSummary, ReplayOptions, ReplayReport,
+    TableOptions, TableReport, replay_export,
 };
 pub use supply_proof::verify_supply_proof;
 pub use watch::{RegionReport, WatchReport, WatchState, watch_once};

@@ -52,6 +52,7 @@ use zledger_types::{Genesis, Hash, RegionId, SignedTreeHead};
 pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
 pub use self::incidents::IncidentReport;
+pub use self::links::ExcessReturn;
 use self::region::RegionReplay;
 pub use self::tables::{TableOptions, TableReport};
 use self::tables::{Tables, VerifiedExport};
@@ -129,6 +130,9 @@ pub struct RegionSummary {
     /// The region has either committed those blocks after its export or lost them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unverified_head_height: Option<u64>,
+    /// The originals whose returns release 0.4 let exceed them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub excess_returns: Vec<ExcessReturn>,
 }
 
 /// The reason why the replay of one region stopped.
@@ -265,6 +269,7 @@ pub fn replay_export(
             root_count: roots.verified_count,
             last_root_height: roots.verified_height,
             unverified_head_height: Some(unverified_height).filter(|&height| height > 0),
+            excess_returns: state.excess_returns,
         };
         report.regions.insert(state.export.region, summary);
     }

@@ -1,4 +1,4 @@
-//! Records returns, each after the highest used id of its original. See
+//! Records returns, each after the last return of its original. See
 //! [`ReturnCursor`](zledger_types::service::ReturnCursor).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -94,14 +94,14 @@ impl<B: Backend> Service<B> {
                 results[*index] = result;
                 return false;
             }
-            if ids.last().is_some_and(|id| records.contains_key(id) || used_ids.contains(id)) {
-                return false;
+            if originals.contains(&ids[0]) {
+                return true;
             }
-            if originals.insert(ids[0]) {
-                let mut cursor = submission.cursor.clone();
-                cursor.skip_used_ids(&records, used_ids);
-                requests.extend(cursor.create_transfer(&submission.request).map(Request::Transfer));
-            }
+            let mut cursor = submission.cursor.clone();
+            cursor.skip_used_ids(&records, used_ids);
+            let Some(transfer) = cursor.create_transfer(&submission.request) else { return false };
+            originals.insert(ids[0]);
+            requests.push(Request::Transfer(transfer));
             true
         });
         Ok(requests)

@@ -3,6 +3,7 @@
 use zledger_types::MAX_BATCH_SIZE;
 use zledger_types::service::TransferRecord;
 
+use crate::canonical_form::list_names;
 use crate::envelope::Envelope;
 use crate::identification::{is_bic, read_id};
 use crate::payment::{check_count, check_totals};
@@ -36,7 +37,8 @@ impl Case {
     /// Even a message that is rejected as a whole has a case, so an invalid part is left out.
     pub(crate) fn read(message: &Element) -> Self {
         let read_bic = |role| {
-            let bic = message.find_text(&format!("Assgnmt/{role}/Agt/FinInstnId/BICFI")).ok()??;
+            let agent = message.find_element(&format!("Assgnmt/{role}/Agt/FinInstnId")).ok()??;
+            let bic = list_names("BICFI").find_map(|name| agent.find_text(name).ok()?)?;
             is_bic(bic).then(|| bic.to_owned())
         };
         Self {
@@ -54,7 +56,7 @@ impl Cancellation {
         records: &[&TransferRecord],
         context: QueryContext<'_>,
     ) -> CancellationReport {
-        let (transfer_id, status) = match self.query.select_record(records, context) {
+        let (transfer_id, status) = match self.query.select_unique_record(records, context) {
             Ok(record) => (Some(record.transfer.id), CancellationStatus::NotFound),
             Err(reason) if reason.code == ReasonCode::PaymentNotReceived => {
                 (None, CancellationStatus::NotFound)

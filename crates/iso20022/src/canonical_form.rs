@@ -108,6 +108,12 @@ impl CanonicalForm {
     }
 }
 
+/// Iterates over the names that the element `new_name` has in any version.
+pub(crate) fn list_names(new_name: &'static str) -> impl Iterator<Item = &'static str> {
+    let rows = RENAMED_ELEMENTS.iter().filter(move |(_, _, names)| names[1] == new_name);
+    std::iter::once(new_name).chain(rows.map(|(_, _, names)| names[0]))
+}
+
 /// Returns `field` under its other name in [`LOCATION_FIELDS`], which is the new one if `is_new`.
 fn rename_field(field: &Element, is_new: bool) -> Option<NamedElement<'_>> {
     let names = LOCATION_FIELDS.iter().find(|names| field.name == names[usize::from(!is_new)])?;

@@ -85,8 +85,8 @@ impl ParsedDetails {
 
     /// Writes `Dbtr` or `Cdtr`, whichever `party` names.
     pub fn write_party(&self, writer: &mut XmlWriter<'_>, party: &str) {
-        if let Some(name) = find_text(&self.0, &format!("{party}/Nm"), MAX_TEXT_LENGTH) {
-            writer.write_element(party, |writer| writer.write_text("Pty/Nm", name));
+        if let Some(name) = find_free_text(&self.0, &format!("{party}/Nm"), MAX_TEXT_LENGTH) {
+            writer.write_element(party, |writer| writer.write_sender_text("Pty/Nm", name));
         }
     }
 
@@ -108,15 +108,14 @@ impl ParsedDetails {
     pub fn write_remittance(&self, writer: &mut XmlWriter<'_>) -> bool {
         let list_parts =
             |name| self.0.list_children("RmtInf").flat_map(move |it| it.list_children(name));
-        let texts = list_parts("Ustrd").map(Element::get_text);
-        let texts = texts.filter(|text| has_length(text, MAX_TEXT_LENGTH));
+        let texts = list_parts("Ustrd").filter_map(|it| get_free_text(it, MAX_TEXT_LENGTH));
         let references = list_parts("Strd")
-            .filter_map(|part| find_text(part, "CdtrRefInf/Ref", MAX_REFERENCE_LENGTH));
+            .filter_map(|part| find_free_text(part, "CdtrRefInf/Ref", MAX_REFERENCE_LENGTH));
         let parts = texts.map(|text| ("Ustrd", text));
         let parts = Vec::from_iter(parts.chain(references.map(|it| ("Strd/CdtrRefInf/Ref", it))));
         if !parts.is_empty() {
             writer.write_element("RmtInf", |writer| {
-                parts.iter().for_each(|(path, text)| writer.write_text(path, text));
+                parts.iter().for_each(|(path, text)| writer.write_sender_text(path, text));
             });
         }
         !parts.is_empty()
@@ -125,6 +124,16 @@ impl ParsedDetails {
 
 fn find_text<'a>(element: &'a Element, path: &str, max_length: usize) -> Option<&'a str> {
     element.find_text(path).ok()?.filter(|text| has_length(text, max_length))
+}
+
+fn find_free_text<'a>(element: &'a Element, path: &str, max_length: usize) -> Option<&'a str> {
+    get_free_text(element.find_element(path).ok()?.filter(|it| it.children.is_empty())?, max_length)
+}
+
+/// Returns a text that is not blank, with its surrounding white space if `max_length` permits.
+fn get_free_text(element: &Element, max_length: usize) -> Option<&str> {
+    let texts = [element.get_untrimmed_text(), element.get_text()];
+    texts.into_iter().find(|text| !texts[1].is_empty() && has_length(text, max_length))
 }
 
 fn has_length(text: &str, max_length: usize) -> bool {

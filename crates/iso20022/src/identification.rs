@@ -2,7 +2,9 @@
 
 use uuid::Uuid;
 use zledger_api::{Iso20022Payment, ReturnLink};
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, Reference, TransferId, is_placeholder};
+use zledger_types::{
+    MAX_PAYMENT_ID_LENGTH, PaymentType, Reference, Transfer, TransferId, is_placeholder,
+};
 
 use crate::digest::Digester;
 use crate::xml::Element;
@@ -51,11 +53,27 @@ impl PaymentIds {
         id.map(|id| hash_transaction_id(payment_type, id))
     }
 
+    /// Returns the transfer id of which `TxId` can be the substitute. See [`is_substitute_id`].
+    pub(crate) fn parse_substitute_id(&self) -> Option<TransferId> {
+        self.transaction_id.as_deref().and_then(parse_simple_id)
+    }
+
     /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId` without a UETR.
     pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
         let id = self.transaction_id.as_deref().filter(|id| is_placeholder(id));
         id.map(|id| hash_transaction_id(payment_type, id))
     }
+}
+
+fn parse_simple_id(text: &str) -> Option<TransferId> {
+    Uuid::try_parse(text).ok().filter(|_| text.len() == uuid::fmt::Simple::LENGTH).map(Into::into)
+}
+
+/// Returns whether `transaction_id` is the transfer id, which a statement shows as the `TxId` of a
+/// `transfer` whose record has none.
+pub(crate) fn is_substitute_id(transaction_id: &str, transfer: &Transfer) -> bool {
+    parse_simple_id(transaction_id) == Some(transfer.id)
+        && transfer.get_payment_or_return().is_none_or(|it| it.transaction_id.is_none())
 }
 
 /// Returns the payment or the pacs.004 in the `reference` of the transfer `id`, as the API shows it.

@@ -8,9 +8,11 @@
 //! | Is a copy or an advice, or has malformed terms | `RJCT` |
 //! | Arrives below protocol version 3 | `PDNG NARR` |
 //! | Shares its `TxId` with another, and either lacks a UETR | `RJCT AM05`, recorded; `PDNG DUPL` in a region that its bank may not debit |
+//! | Has the `TxId` that a statement substitutes for another's, and is flagged or lacks a UETR | `PDNG DUPL` |
 //! | Shares a key with another, and either is flagged | `PDNG DUPL` |
 //! | Can be an old record that lacks its UETR or `TxId` | `PDNG DUPL` |
 //! | Arrives in a region that its bank may not debit, or is flagged and outside the home region | `PDNG NARR` |
+//! | Is too large for its details | `RJCT FF01` |
 //! | Any other | It is routed and recorded |
 //!
 //! Where the debit scope requires it, the table is applied again with the records of all regions
@@ -22,8 +24,8 @@
 //! The keys of a flagged payment are `TxId`; `MsgId` with `EndToEndId`; `EndToEndId` with the amount;
 //! and `InstrId` with the amount, if no UETR or `TxId` tells the two apart. With a placeholder in
 //! `EndToEndId`, they must share all other content, and `MsgId` too if only one has the placeholder. A
-//! record from before release 0.4 may lack `MsgId` and its content digest, and is then compared by the
-//! other keys, or by the amount alone if both have a placeholder. An unflagged resend of a whole message
+//! record from before release 0.4 may lack `MsgId` and its content digest. It then counts as having any
+//! `MsgId`, and its own digest decides the content, or the amount alone if both have a placeholder. An unflagged resend of a whole message
 //! of such records without ids is recognized by `MsgId`, `EndToEndId` and the amount. The rejection of a
 //! pacs.009 with `COVE` or a reimbursement agent leaves its id unused, because its cover shares the UETR.
 
@@ -32,7 +34,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use uuid::Uuid;
 use zledger_types::PaymentAttribute::{
     Content, InstructionId, MessageContent, MessageWithoutOwnId, SummaryWithUetr, TransactionId,
-    UnknownContent,
+    UnknownContent, UnknownMessage, UnknownMessageContent,
 };
 use zledger_types::service::ServiceError;
 use zledger_types::{
@@ -40,12 +42,17 @@ use zledger_types::{
     RegionId, Transfer, TransferId,
 };
 
+use crate::identification::is_substitute_id;
 use crate::known_transfers::KnownTransfers;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
 /// The number of records of a key that are read beyond one for each payment that has the key. If the
 /// key has that many, it conflicts whatever they are.
 const EXTRA_RECORD_COUNT: usize = 8;
+
+/// The number of old records of one amount that are read to compare their content. If that amount has
+/// as many, it conflicts whatever they are.
+const MAX_COMPARED_RECORD_COUNT: usize = 256;
 
 /// The state of the region that receives a message.
 #[derive(Clone, Copy)]
@@ -83,10 +90,16 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
         ids.extend([instruction.id, instruction.fallback_id]);
         ids.extend(instruction.id_without_uetr.into_iter().chain(instruction.placeholder_id));
+        ids.extend(instruction.substitute_id);
         let shared_keys = instruction.list_shared_keys().into_iter().map(|(key, _)| key);
         for key in instruction.list_transaction_keys().into_iter().chain(shared_keys) {
             *keys.entry(key).or_insert(EXTRA_RECORD_COUNT) += 1;
         }
+    }
+    let instructions = payments.iter().flat_map(|payment| &payment.instruction);
+    for key in instructions.flat_map(Instruction::list_amount_keys) {
+        let limit = keys.entry(key).or_default();
+        *limit = MAX_COMPARED_RECORD_COUNT.max(*limit);
     }
     PaymentLookup { ids: Vec::from_iter(ids), keys }
 }
@@ -258,7 +271,9 @@ impl Resolver<'_> {
         let shared_id = keys.iter().find_map(|&(key, earliest_day)| {
             self.find_latest_record(key).filter(|&(day, _)| day >= earliest_day).map(|it| it.1)
         });
-        let Some(id) = shared_id.or_else(|| self.find_fallback_record(instruction)) else {
+        let id = shared_id.or_else(|| self.find_substituted_record(instruction));
+        let id = id.or_else(|| self.find_record_with_content(instruction));
+        let Some(id) = id.or_else(|| self.find_fallback_record(instruction)) else {
             return match is_in_scope {
                 true if instruction.needs_home_region(self.context) => withhold_payment(
                     ReasonCode::Narrative,
@@ -266,7 +281,12 @@ impl Resolver<'_> {
                      no region has this one yet; send it there, or without the flag if no copy of \
                      it went to another region",
                 ),
-                true => Resolution::New,
+                true => match instruction.document.check_length() {
+                    Err(reason) if self.context.version >= ProtocolVersion::V4 => {
+                        reject_payment(reason)
+                    }
+                    _ => Resolution::New,
+                },
                 false => withhold_payment(
                     ReasonCode::Narrative,
                     "the bank's payments may debit only its home region, which may have this one; \
@@ -294,6 +314,30 @@ impl Resolver<'_> {
             others
                 .map(|it| (get_day(it).filter(|_| !is_truncated).unwrap_or(u32::MAX), it.id))
                 .max()
+        })
+    }
+
+    /// Finds the transfer whose `TxId` in a statement the payment has, unless two UETRs tell them apart.
+    fn find_substituted_record(&self, instruction: &Instruction) -> Option<TransferId> {
+        let details = &instruction.details;
+        let id = details.get_transaction_id();
+        let id = id.filter(|_| details.uetr.is_none() || instruction.is_flagged())?;
+        let transfer = self.transfers.get_by_id(instruction.substitute_id?).first()?;
+        let has_type =
+            transfer.get_payment().is_none_or(|it| it.payment_type == details.payment_type);
+        (has_type && is_substitute_id(id, transfer)).then_some(transfer.id)
+    }
+
+    /// Finds an old record of the payment's amount that has its content, or may have it.
+    fn find_record_with_content(&self, instruction: &Instruction) -> Option<TransferId> {
+        instruction.list_amount_keys().into_iter().find_map(|key| {
+            let transfers = self.transfers.get_by_key(key);
+            let is_truncated = transfers.len() >= MAX_COMPARED_RECORD_COUNT;
+            let can_be_original = |it: &&&Transfer| {
+                is_truncated
+                    || (!self.resent_ids.contains(&it.id) && instruction.may_have_content_of(it))
+            };
+            transfers.iter().find(can_be_original).map(|it| it.id)
         })
     }
 
@@ -383,7 +427,7 @@ impl Instruction {
                 keys.push((attribute.compute_key(details.payment_type, false), 0));
             }
         }
-        let prefix = details.get_end_to_end_prefix();
+        let prefix = details.get_end_to_end_id().map(|_| details.get_end_to_end_prefix());
         let old_attributes = [
             Some(MessageWithoutOwnId(
                 origin.message_digest,
@@ -391,11 +435,32 @@ impl Instruction {
                 amount,
                 currency,
             )),
-            details.uetr.is_none().then_some(SummaryWithUetr(prefix, amount, currency)),
+            prefix
+                .filter(|_| details.uetr.is_none())
+                .map(|it| SummaryWithUetr(it, amount, currency)),
+            prefix.filter(|_| origin.is_flagged).map(UnknownMessage),
         ];
         let old_attributes = old_attributes.into_iter().flatten();
         keys.extend(old_attributes.map(|it| (it.compute_key(details.payment_type, false), 0)));
         keys
+    }
+
+    /// Returns the keys of the old records that share only the amount with this payment, and can be its
+    /// original if they also have its content.
+    fn list_amount_keys(&self) -> Vec<PaymentKey> {
+        let Self { ref details, amount, currency, origin, .. } = *self;
+        let has_id = details.get_end_to_end_id().is_some();
+        let attributes = [
+            // The copy has added or dropped `EndToEndId`.
+            origin.is_flagged.then_some(match has_id {
+                true => UnknownContent(amount, currency),
+                false => UnknownMessageContent(amount, currency),
+            }),
+            (!has_id && details.uetr.is_none())
+                .then(|| SummaryWithUetr(details.get_end_to_end_prefix(), amount, currency)),
+        ];
+        let attributes = attributes.into_iter().flatten();
+        attributes.map(|it| it.compute_key(details.payment_type, false)).collect()
     }
 
     /// Returns whether the payment would be recorded or rejected, although another region may have it.

@@ -14,6 +14,7 @@ use crate::digest::{Content, extend_digest};
 use crate::identification::derive_fallback_id;
 use crate::identity::{Resolution, describe_conflict};
 use crate::party::Party;
+use crate::status_query::check_recorded_transaction_id;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
 
@@ -49,6 +50,8 @@ pub struct Instruction {
     pub(crate) id_without_uetr: Option<TransferId>,
     /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
     pub(crate) placeholder_id: Option<TransferId>,
+    /// The transfer id of which `TxId` can be the substitute in a statement.
+    pub(crate) substitute_id: Option<TransferId>,
     pub(crate) resolution: Resolution,
 }
 
@@ -80,9 +83,10 @@ impl Payment {
             Ok(instruction) => {
                 let record = record.filter(|it| instruction.is_recorded_as(&it.transfer));
                 let status = match &record {
-                    Some(record) => PaymentStatus::from_ledger(&record.transfer, record.status),
+                    Some(it) => instruction.convert_status(&it.transfer, it.status),
                     None => instruction.get_status(None),
                 };
+                let record = record.filter(|_| !matches!(status, PaymentStatus::Unknown(_)));
                 let status = match route.filter(|_| record.is_some()) {
                     Some(route) => route.explain_status(status),
                     None => status,
@@ -138,8 +142,15 @@ impl Instruction {
     /// Returns this payment's status, given the transfer that the ledger has under its id.
     pub fn get_status(&self, recorded: Option<(&Transfer, Status)>) -> PaymentStatus {
         match recorded.filter(|(transfer, _)| self.is_recorded_as(transfer)) {
-            Some((transfer, status)) => PaymentStatus::from_ledger(transfer, status),
+            Some((transfer, status)) => self.convert_status(transfer, status),
             None => PaymentStatus::Rejected(describe_conflict()),
+        }
+    }
+
+    fn convert_status(&self, transfer: &Transfer, status: Status) -> PaymentStatus {
+        match check_recorded_transaction_id(self.details.get_transaction_id(), transfer, status) {
+            Ok(()) => PaymentStatus::from_ledger(transfer, status),
+            Err(reason) => PaymentStatus::Unknown(reason),
         }
     }
 
@@ -169,10 +180,25 @@ impl Instruction {
     /// Returns whether `transfer` has the `EndToEndId` and the content of this payment, in any
     /// version of the schemas, whatever its other ids are.
     pub(crate) fn has_content_of(&self, transfer: &Transfer) -> bool {
+        self.has_content_with_id(transfer, self.end_to_end_id())
+    }
+
+    /// Returns whether `transfer` can have the content of this payment, whatever its ids are.
+    pub(crate) fn may_have_content_of(&self, transfer: &Transfer) -> bool {
+        transfer.get_payment().is_some_and(|recorded| {
+            // A summary that shortens `EndToEndId` lacks an input of its digest.
+            recorded.end_to_end_id.is_empty()
+                || self.has_content_with_id(transfer, &recorded.end_to_end_id)
+        })
+    }
+
+    fn has_content_with_id(&self, transfer: &Transfer, end_to_end_id: &str) -> bool {
         (transfer.amount, transfer.currency) == (self.amount, self.currency)
             && transfer.get_payment().is_some_and(|recorded| {
-                let compute_digest = |it| self.compute_digest(transfer.id, &recorded, it);
-                self.content.list_canonical_forms().any(|it| compute_digest(it) == recorded.digest)
+                self.content.list_canonical_forms().any(|form| {
+                    self.compute_digest(transfer.id, end_to_end_id, &recorded, form)
+                        == recorded.digest
+                })
             })
     }
 
@@ -180,18 +206,19 @@ impl Instruction {
     fn compute_digest(
         &self,
         id: TransferId,
+        end_to_end_id: &str,
         payment: &PaymentDetails,
         canonical_form: CanonicalForm,
     ) -> [u8; 8] {
         // A UETR is unique forever. A bank may use its other ids again on another day.
         let date = self.settlement_date.as_deref().filter(|_| payment.uetr.is_none());
-        let texts = [self.end_to_end_id()].into_iter().chain(date);
+        let texts = [end_to_end_id].into_iter().chain(date);
         let digest = self.content.compute_digest(id, texts, canonical_form);
         if payment.summary.is_some() {
             return digest;
         }
-        let instruction_id =
-            payment.instruction_id.as_deref().filter(|_| self.has_only_instruction_id(payment));
+        let is_only_id = !payment.has_own_id() && is_placeholder(end_to_end_id);
+        let instruction_id = payment.instruction_id.as_deref().filter(|_| is_only_id);
         let accounts = self.message.settlement_accounts.iter().map(String::as_str);
         extend_digest(digest, accounts.chain(instruction_id))
     }
@@ -213,7 +240,8 @@ impl Instruction {
     pub(crate) fn create_reference(&self, rejection: Option<ReasonCode>) -> Reference {
         let mut payment = self.details.clone();
         payment.rejection_code = rejection.map(|code| code.as_str().to_owned());
-        payment.digest = self.compute_digest(self.id, &payment, CanonicalForm::Unchanged);
+        payment.digest =
+            self.compute_digest(self.id, self.end_to_end_id(), &payment, CanonicalForm::Unchanged);
         Reference::Payment(payment.into())
     }
 }

@@ -4,6 +4,7 @@ use compact_str::{CompactString, format_compact};
 use zledger_types::{BankId, Directory, Genesis};
 
 use crate::StatusReason;
+use crate::canonical_form::list_names;
 use crate::xml::Element;
 
 /// Longer than any account id of the ledger.
@@ -73,8 +74,10 @@ impl Party {
     pub fn add_agent(&mut self, agent: Option<&Element>) -> Result<(), StatusReason> {
         let Some(agent) = agent else { return Ok(()) };
         let Some(institution) = agent.find_element("FinInstnId")? else { return Ok(()) };
-        let bics = [institution.find_text("BICFI")?, institution.find_text("BIC")?];
-        let mut identifiers: Vec<_> = bics.into_iter().flatten().map(str::to_owned).collect();
+        let mut identifiers = Vec::new();
+        for name in list_names("BICFI") {
+            identifiers.extend(institution.find_text(name)?.map(str::to_owned));
+        }
         if let Some(member) = institution.find_text("ClrSysMmbId/MmbId")? {
             let system = institution.find_text("ClrSysMmbId/ClrSysId/Cd")?;
             let system = system.or(institution.find_text("ClrSysMmbId/ClrSysId/Prtry")?);

@@ -234,6 +234,7 @@ impl PaymentReader<'_> {
                 fallback_id,
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
+                substitute_id: ids.parse_substitute_id(),
                 resolution: Resolution::New,
             }
         });

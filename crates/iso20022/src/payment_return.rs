@@ -148,7 +148,7 @@ impl PaymentReturn {
             }
         }
         let context = QueryContext { genesis: context.genesis, directory: context.directory, bank };
-        self.query.select_record(&records, context).map_err(|StatusReason { code, detail }| {
+        self.query.select_unique_record(&records, context).map_err(|StatusReason { code, detail }| {
             let cause = match code {
                 ReasonCode::PaymentNotReceived => {
                     "the bank has received no such payment in this region; send the return again \

@@ -7,6 +7,7 @@ use zledger_types::{
 };
 
 use crate::amount::read_amount;
+use crate::identification::is_substitute_id;
 use crate::party::{NamedAccount, Party};
 use crate::schedule::{get_latest_day, parse_day};
 use crate::xml::Element;
@@ -153,6 +154,10 @@ impl QueryFields {
             && transfer.get_payment().is_some_and(|it| it.may_lack_date())
     }
 
+    fn has_substitute_id(&self, transfer: &Transfer) -> bool {
+        self.ids.transaction_id.as_deref().is_some_and(|id| is_substitute_id(id, transfer))
+    }
+
     /// A transfer that was sent as JSON has no further ids. Its `reference` stands for `EndToEndId`.
     fn find_json_mismatch(&self, transfer: &Transfer) -> Option<&'static str> {
         let is_other_id = |quoted: &Option<String>, recorded: Option<&str>| {
@@ -163,7 +168,10 @@ impl QueryFields {
                 "OrgnlEndToEndId",
                 is_other_id(&self.ids.end_to_end_id, transfer.get_reference_text()),
             ),
-            ("OrgnlTxId", is_other_id(&self.ids.transaction_id, None)),
+            (
+                "OrgnlTxId",
+                is_other_id(&self.ids.transaction_id, None) && !self.has_substitute_id(transfer),
+            ),
             ("OrgnlInstrId", is_other_id(&self.ids.instruction_id, None)),
         ])
     }
@@ -202,7 +210,7 @@ impl QueryFields {
         find_failed_check([
             ("OrgnlMsgNmId", self.payment_type.is_some_and(|it| it != payment.payment_type)),
             ("OrgnlEndToEndId", has_other_end_to_end_id),
-            ("OrgnlTxId", has_other_transaction_id),
+            ("OrgnlTxId", has_other_transaction_id && !self.has_substitute_id(transfer)),
             ("OrgnlInstrId", has_other_instruction_id),
             (
                 "IntrBkSttlmDt",

@@ -201,7 +201,12 @@ fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
 /// Writes a reason code, and its explanation in lines that the schemas allow.
 pub(crate) fn write_information(writer: &mut XmlWriter<'_>, code: &str, detail: &str) {
     writer.write_text("Rsn/Cd", code);
-    let mut rest = detail;
+    write_information_lines(writer, detail);
+}
+
+/// Writes `text` as consecutive `AddtlInf`, whose concatenation is `text`.
+pub(crate) fn write_information_lines(writer: &mut XmlWriter<'_>, text: &str) {
+    let mut rest = text;
     while !rest.is_empty() {
         let limit = rest.char_indices().nth(MAX_INFORMATION_LENGTH).map(|(offset, _)| offset);
         let end = limit.map(|limit| rest[..limit].rfind(' ').map_or(limit, |space| space + 1));

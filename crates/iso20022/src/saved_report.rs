@@ -16,6 +16,7 @@ use zledger_types::{
     Genesis, PaymentDetails, PaymentType, Reason, ReturnDetails, Transfer, is_placeholder,
 };
 
+use crate::identification::is_substitute_id;
 use crate::report::INCOMING_NOTE_PREFIX;
 use crate::resolution::get_confirmation_code;
 use crate::xml::{Element, parse_document};
@@ -335,7 +336,8 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
         };
         comparisons.push(("OrgnlEndToEndId", is_match));
     }
-    if let Some(id) = transaction_id.filter(|_| has_uetr || !has_derived_id) {
+    let is_compared = |id: &&str| (has_uetr || !has_derived_id) && !is_substitute_id(id, transfer);
+    if let Some(id) = transaction_id.filter(is_compared) {
         let is_match = payment.and_then(PaymentDetails::get_transaction_id).map(|it| it == id);
         // A summary does not keep the `TxId` beside a UETR.
         let can_be_absent =

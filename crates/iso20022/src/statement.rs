@@ -18,6 +18,7 @@ use zledger_types::{PaymentDetails, Position};
 
 use crate::details::ParsedDetails;
 use crate::identification::{hash_ids, is_bic, is_uetr};
+use crate::report::write_information_lines;
 use crate::xml::XmlWriter;
 use crate::{CONTENT_TYPE, ReasonCode, get_day_bounds};
 
@@ -336,14 +337,14 @@ fn write_details(
         writer.write_element("RtrInf", |writer| {
             writer.write_optional_text("Rsn/Cd", link.reason_code.as_deref());
             let (return_id, original_id) = (&link.return_id, link.original_id.simple());
-            writer.write_text("AddtlInf", &format!("return {return_id} of {original_id}"));
+            write_information_lines(writer, &format!("return {return_id} of {original_id}"));
         });
     }
 }
 
 /// Moves the region into `Issr` if a long region name makes the id too long for `Id`.
 pub(crate) fn write_account_id(writer: &mut XmlWriter<'_>, account: &str) {
-    let parts = account.split_once(':').filter(|_| account.len() > MAX_ACCOUNT_ID_LENGTH);
+    let parts = account.split_once(':').filter(|_| account.chars().count() > MAX_ACCOUNT_ID_LENGTH);
     writer.write_element("Id/Othr", |writer| {
         writer.write_text("Id", parts.map_or(account, |(_, rest)| rest));
         writer.write_optional_text("Issr", parts.map(|(region, _)| region));

@@ -14,6 +14,8 @@
 //! - The members among the debtor's and the creditor's agents there. An intermediary that was debited or
 //!   credited instead must also be in `InstgAgt` or `InstdAgt` of the `TxInf`.
 //!
+//! `OrgnlTxId` can be the substitute that a statement shows for a payment without a `TxId`.
+//!
 //! A query with only `OrgnlTxId` is `NARR` if a payment with a UETR has that `TxId` and another outcome.
 //! On a ledger that was created with version 1, it is never `AG09`. A payment that its sender's region
 //! rejected is not reported to its payee's bank.
@@ -27,7 +29,7 @@ use zledger_types::{
     TransferId, is_placeholder,
 };
 
-use crate::identification::{derive_fallback_id, read_id};
+use crate::identification::{derive_fallback_id, is_substitute_id, read_id};
 use crate::payment::list_transactions;
 use crate::query_fields::{QueryContext, QueryFields, QueryType};
 use crate::xml::Element;
@@ -92,7 +94,12 @@ impl StatusQuery {
         records: &[&TransferRecord],
         context: QueryContext<'_>,
     ) -> TransactionReport {
-        let (status, record) = match self.select_record(records, context) {
+        let transaction_id = self.query_fields.ids.transaction_id.as_deref();
+        let record = self.select_record(records, context).and_then(|record| {
+            check_recorded_transaction_id(transaction_id, &record.transfer, record.status)?;
+            Ok(record)
+        });
+        let (status, record) = match record {
             Ok(record) => {
                 (PaymentStatus::from_ledger(&record.transfer, record.status), Some(record))
             }
@@ -108,7 +115,26 @@ impl StatusQuery {
         }
     }
 
-    pub(crate) fn select_record<'a>(
+    /// Like [`Self::select_record`], for a request that moves money. No other record may match, read
+    /// or unread.
+    pub(crate) fn select_unique_record<'a>(
+        &self,
+        records: &[&'a TransferRecord],
+        context: QueryContext<'_>,
+    ) -> Result<&'a TransferRecord, StatusReason> {
+        let record = self.select_record(records, context)?;
+        let is_match = |it: &&&TransferRecord| {
+            self.query_fields.find_mismatch(&it.transfer, context).is_none()
+        };
+        let cause = match records.iter().filter(is_match).count() {
+            2.. => "several payments match",
+            _ if self.is_truncated => "too many payments have this TxId to compare them all",
+            _ => return Ok(record),
+        };
+        Err(ReasonCode::Narrative.with_detail(format!("{cause}; give OrgnlUETR or OrgnlClrSysRef")))
+    }
+
+    fn select_record<'a>(
         &self,
         records: &[&'a TransferRecord],
         context: QueryContext<'_>,
@@ -127,6 +153,9 @@ impl StatusQuery {
         let is_match_paid = matches.first().is_some_and(|record| is_paid(record));
         let is_exact =
             self.query_fields.ids.uetr.is_some() || self.query_fields.transfer_id.is_some();
+        let has_other_paid_status = matches.first().is_some_and(|record| {
+            is_match_paid && similar.iter().any(|it| is_paid(it) && it.status != record.status)
+        });
         let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);
         let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
         let detail = match (&matches[..], mismatch, similar_id) {
@@ -139,6 +168,9 @@ impl StatusQuery {
             }
             ([_, ..], _, Some(id)) if is_match_paid && !similar.is_some_and(is_paid) => {
                 &format!("a paid payment matches, and so does the rejected one with ClrSysRef {id}")
+            }
+            ([_], ..) if has_other_paid_status => {
+                "a settled and a held payment match; give OrgnlUETR or ClrSysRef"
             }
             ([record, ..], ..)
                 if !is_paid(record) && !is_exact && (self.is_truncated || is_duplicate(record)) =>
@@ -193,6 +225,25 @@ fn is_paid(record: &TransferRecord) -> bool {
     matches!(record.status, Status::Settled | Status::Held)
 }
 
+/// Fails if `transfer` is paid, and its record cannot tell whether it is the payment with
+/// `transaction_id`. A record of protocol version 1 has no `TxId` beside a UETR.
+pub(crate) fn check_recorded_transaction_id(
+    transaction_id: Option<&str>,
+    transfer: &Transfer,
+    status: Status,
+) -> Result<(), StatusReason> {
+    let is_unconfirmed = matches!(status, Status::Settled | Status::Held)
+        && transaction_id.is_some_and(|id| !is_placeholder(id) && !is_substitute_id(id, transfer))
+        && transfer.get_payment().is_some_and(|it| it.summary.is_some() && it.uetr.is_some());
+    if !is_unconfirmed {
+        return Ok(());
+    }
+    Err(ReasonCode::Narrative.with_detail(
+        "a payment with this UETR was paid under protocol version 1, which kept no TxId. If it is \
+         this one, repeat the message without TxId for its status; another needs a new UETR",
+    ))
+}
+
 fn is_duplicate(record: &TransferRecord) -> bool {
     record.transfer.get_payment().is_some_and(|payment| payment.is_duplicate())
 }
@@ -240,6 +291,7 @@ fn create_query(mut query_fields: QueryFields, original: Option<MessageHeader>) 
     let has_own_id = ids.uetr.is_some() || transaction_id.is_some();
     let is_complete =
         transfer_id.is_some() || (has_own_id && named_type != Some(PaymentType::Return));
+    candidate_ids.extend(ids.parse_substitute_id().filter(|_| transfer_id.is_none()));
     let is_searched = |&it: &PaymentType| transfer_id.is_none() && named_type.unwrap_or(it) == it;
     for payment_type in PaymentType::ALL.into_iter().filter(is_searched) {
         candidate_ids.extend(ids.derive_transfer_id(payment_type));
@@ -256,6 +308,7 @@ fn create_query(mut query_fields: QueryFields, original: Option<MessageHeader>) 
             );
         }
     }
+    candidate_ids.dedup();
     StatusQuery {
         query_fields,
         original,

@@ -3,6 +3,7 @@
 //! A failure here rejects one payment. An earlier outcome under the payment's id takes precedence,
 //! whichever release or time produced it.
 
+use crate::canonical_form::list_names;
 use crate::envelope::Envelope;
 use crate::party::NamedAccount;
 use crate::schedule::Schedule;
@@ -77,7 +78,7 @@ fn read_accounts(
     names: [&'static str; 5],
 ) -> Result<Vec<NamedAccount>, StatusReason> {
     let mut accounts = Vec::new();
-    for name in names {
+    for name in names.into_iter().flat_map(list_names) {
         let named = NamedAccount::read(transaction, name)?.into_iter();
         accounts.extend(named.filter(|account| account.id.contains(':')));
     }

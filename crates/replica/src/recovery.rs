@@ -338,7 +338,7 @@ fn load_derived(
         LoadedSnapshot::from_empty_ledger(Ledger::new(genesis.clone(), config.signer.region))
     });
     let LoadedSnapshot { ledger, layout, .. } = &snapshot;
-    let index = Index::open(disk.clone(), INDEX_NAME, config.settings.index)?;
+    let index = Index::open(disk.clone(), INDEX_NAME, config.get_index_options())?;
     let (height, index_height) = (ledger.height(), index.get_durable_height());
     let (last_index, term) = (log.get_last_index(), layout.term);
     let expected_index_height = index_height.max(index.get_discarded_height());

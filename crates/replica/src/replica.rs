@@ -51,6 +51,16 @@ pub struct ReplicaConfig {
     pub incarnation: u64,
 }
 
+impl ReplicaConfig {
+    /// Returns the options of the id index. Version 2 of its keys adds those of payments from before
+    /// protocol version 4, so a ledger that has none keeps its index.
+    pub(crate) fn get_index_options(&self) -> zledger_storage::IndexOptions {
+        let is_upgraded = self.genesis.protocol_version() < zledger_types::ProtocolVersion::V4;
+        let key_version = if is_upgraded { 2 } else { 1 };
+        zledger_storage::IndexOptions { key_version, ..self.settings.index }
+    }
+}
+
 /// The actors of one replica, and the service in front of them.
 #[allow(missing_docs, reason = "each field is described by its type")]
 pub struct Replica<P> {

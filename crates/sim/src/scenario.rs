@@ -223,6 +223,7 @@ fn generate_settings(random: &mut Random) -> Settings {
             summary_shard_count: 2,
             // Derived from another draw, so that old seeds keep their scenarios.
             max_single_layer_factor: initial_segment_bytes % 2 * 600,
+            key_version: 1,
         },
         // The default can take most of the safety phase after each power loss.
         recovery_wait_ms: random.choose_item(&[2000, 2000, 10_000]),

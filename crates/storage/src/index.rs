@@ -156,7 +156,7 @@ impl Index {
     /// Opens the index whose file names start with `name`, or an empty one if there is none.
     pub fn open(disk: Arc<dyn Disk>, name: &str, options: IndexOptions) -> io::Result<Self> {
         options.validate()?;
-        let manifest = Manifest::recover(&*disk, name)?;
+        let manifest = Manifest::recover(&*disk, name, options.key_version)?;
         let corruption = SummaryCorruption::default();
         let summary =
             Summary::recover(&*disk, name, &manifest, options.summary_shard_count, &corruption)?;

@@ -57,6 +57,10 @@ pub enum PaymentAttribute<'a> {
     MessageWithoutOwnId([u8; 8], &'a str, Amount, Currency),
     /// [`PaymentDetails::get_end_to_end_prefix`] of a summary with a UETR, which omits its `TxId`.
     SummaryWithUetr(&'a [u8], Amount, Currency),
+    /// Replaces [`Self::Message`] in a record without the digest of `MsgId`.
+    UnknownMessage(&'a [u8]),
+    /// Replaces [`Self::MessageContent`] in such a record, if its `EndToEndId` is no placeholder.
+    UnknownMessageContent(Amount, Currency),
 }
 
 /// The records to read of one bank.
@@ -194,10 +198,13 @@ impl PaymentDetails {
                 (!self.has_own_id()).then_some(MessageWithoutOwnId(message, id, amount, currency)),
             ],
             None => [
-                (!has_id).then_some(UnknownContent(amount, currency)),
+                Some(match has_id {
+                    true => UnknownMessageContent(amount, currency),
+                    false => UnknownContent(amount, currency),
+                }),
                 (self.summary.is_some() && self.uetr.is_some())
                     .then_some(SummaryWithUetr(prefix, amount, currency)),
-                None,
+                has_id.then_some(UnknownMessage(prefix)),
             ],
         });
         attributes.into_iter().flatten().collect()

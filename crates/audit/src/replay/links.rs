@@ -2,14 +2,19 @@
 //!
 //! It sums what the events moved, and relies on no derived id or stated total. The originals are
 //! read from the export again, so no other transfer needs a record.
+//!
+//! Release 0.4 recorded two concurrent returns under different numbers if the bank used an id between
+//! them for another request. An excess of that form before protocol version 5 is an incident, and any
+//! other is a violation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, BlockPage, Event, ExportedBlock, Outcome, Position, Transfer, TransferId,
+    AccountId, BlockPage, Event, ExportedBlock, Outcome, Position, ProtocolVersion, Transfer,
+    TransferId,
 };
 
 use super::spill::Spill;
@@ -19,6 +24,21 @@ use crate::record_file::RecordFile;
 /// About this much of [`Spill::links`] is in memory at once.
 const PARTITION_BYTES: u64 = 32 << 20;
 
+/// Returns of release 0.4 that together exceed their original. It is no finding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcessReturn {
+    /// The original's transfer id.
+    pub original_id: String,
+    /// The bank that sent the original, and received the excess.
+    pub sender: u16,
+    /// The bank that sent the returns.
+    pub receiver: u16,
+    /// The amount by which the settled and held returns exceed the original at the export's end.
+    pub amount: String,
+    /// The currency of `amount`.
+    pub currency: String,
+}
+
 /// What one event did to a return.
 #[derive(Serialize, Deserialize)]
 struct LinkedEvent {
@@ -27,6 +47,8 @@ struct LinkedEvent {
     is_refund: bool,
     /// Whether a rebuild repeated it, so that the block which it names can be lost.
     is_rebuilt: bool,
+    /// The lowest protocol version under which the return can have been created.
+    version: ProtocolVersion,
 }
 
 /// A record of [`Spill::links`].
@@ -50,8 +72,14 @@ impl LinkedEvent {
     }
 }
 
-/// Records the returns of `block`, and the credits of a rebuild.
-pub fn record_links(block: &ExportedBlock, is_rebuilt: bool, spill: &mut Spill) -> io::Result<()> {
+/// Records the returns of `block`, which were created under `version` or a later one, and the credits
+/// of a rebuild.
+pub fn record_links(
+    block: &ExportedBlock,
+    is_rebuilt: bool,
+    version: ProtocolVersion,
+    spill: &mut Spill,
+) -> io::Result<()> {
     for (index, event) in (0..).zip(&block.events) {
         let is_refund = match event {
             Event::Request { outcome: Outcome::Settled | Outcome::Held { .. }, .. } => false,
@@ -66,7 +94,7 @@ pub fn record_links(block: &ExportedBlock, is_rebuilt: bool, spill: &mut Spill) 
         };
         let Some(transfer) = event.get_transfer() else { continue };
         if let Some(position) = transfer.get_return().map(|details| details.original_position) {
-            let event = LinkedEvent { transfer: transfer.clone(), is_refund, is_rebuilt };
+            let event = LinkedEvent { transfer: transfer.clone(), is_refund, is_rebuilt, version };
             spill.links.append_value(&LinkRecord::Link(position, event))?;
         }
     }
@@ -97,7 +125,12 @@ pub fn record_page(blocks: &[ExportedBlock], offset: u64, spill: &mut Spill) -> 
 }
 
 /// Checks each link to a block of `export` after `start_height`.
-pub fn check_links(export: &RecordFile, spill: &Spill, start_height: u64) -> Result<(), Fault> {
+pub fn check_links(
+    export: &RecordFile,
+    spill: &Spill,
+    start_height: u64,
+) -> Result<Vec<ExcessReturn>, Fault> {
+    let mut excess_returns = Vec::new();
     let partition_count = spill.links.get_length().div_ceil(PARTITION_BYTES);
     let rebuilt_originals = find_rebuilt_originals(spill)?;
     for partition in 0..partition_count {
@@ -121,14 +154,18 @@ pub fn check_links(export: &RecordFile, spill: &Spill, start_height: u64) -> Res
                 BlockPage(blocks) = Format::decode(&record).map_err(io::Error::from)?;
             }
             let block = blocks.iter().find(|block| block.header.height == height);
-            check_group(block.and_then(|block| block.events.get(index as usize)), &events)?;
+            let target = block.and_then(|block| block.events.get(index as usize));
+            excess_returns.extend(check_group(target, &events)?);
         }
     }
-    Ok(())
+    Ok(excess_returns)
 }
 
 /// Checks the `events`, in the order of the chain, that name the event `target`.
-fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fault> {
+fn check_group(
+    target: Option<&Event>,
+    events: &[LinkedEvent],
+) -> Result<Option<ExcessReturn>, Fault> {
     let is_credit = matches!(
         target,
         Some(
@@ -136,8 +173,9 @@ fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fau
                 | Event::Decision { refusal: None, .. }
         )
     );
-    let mut returned_amount = 0_i128;
-    for (index, LinkedEvent { transfer, is_refund, is_rebuilt }) in events.iter().enumerate() {
+    let (mut returned_amount, mut incident) = (0_i128, None);
+    for (index, event) in events.iter().enumerate() {
+        let LinkedEvent { transfer, is_refund, is_rebuilt, version } = event;
         let id = transfer.id;
         let original = target.and_then(Event::get_transfer).filter(|original| {
             is_credit
@@ -157,11 +195,35 @@ fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fau
         returned_amount += if *is_refund { -amount } else { amount };
         // A rebuild repeats all holds before any refund.
         let is_interim = *is_rebuilt && events.get(index + 1).is_some_and(|event| event.is_rebuilt);
-        require_rule(is_interim || returned_amount <= original.amount.get().into(), || {
+        let excess =
+            u64::try_from(returned_amount - i128::from(original.amount.get())).unwrap_or(0);
+        if is_interim || (excess == 0 && incident.is_none()) {
+            continue;
+        }
+        let is_explained = excess == 0
+            || (*is_refund && incident.is_some())
+            || (*version < ProtocolVersion::V5 && has_skipped_number(&events[..=index]));
+        require_rule(is_explained, || {
             format!("with return {id}, the returns of transfer {} exceed it", original.id)
         })?;
+        incident = Some(ExcessReturn {
+            original_id: original.id.to_string(),
+            sender: original.debit_account.bank().0,
+            receiver: original.credit_account.bank().0,
+            amount: original.currency.format_amount(excess).to_string(),
+            currency: original.currency.code().to_owned(),
+        });
     }
-    Ok(())
+    Ok(incident)
+}
+
+/// Returns whether a number between those of the returns in `events` is missing, and each return is
+/// within the amount that its sender took for returnable.
+fn has_skipped_number(events: &[LinkedEvent]) -> bool {
+    let returns = events.iter().filter_map(|it| Some((it.transfer.get_return()?, &it.transfer)));
+    let numbers = BTreeSet::from_iter(returns.clone().map(|(details, _)| details.number));
+    numbers.iter().zip(numbers.iter().skip(1)).any(|(lower, upper)| upper - lower > 1)
+        && returns.into_iter().all(|(details, it)| it.amount.get() <= details.returnable_amount)
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, StateRo
 
 use super::accounts::Account;
 use super::authenticator::{Authenticator, StateKey};
-use super::links::{check_links, record_links, record_page};
+use super::links::{ExcessReturn, check_links, record_links, record_page};
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
@@ -32,6 +32,7 @@ pub struct RegionState {
     pub export: RegionExport,
     pub machine: Machine,
     pub account_count: u64,
+    pub excess_returns: Vec<ExcessReturn>,
     /// The offset of the next page.
     pub offset: u64,
     /// Whether all checks of this region alone have passed, and the accounts were freed.
@@ -103,6 +104,7 @@ impl RegionReplay {
             export: export.clone(),
             machine: Machine::new(genesis, statement.statement.region),
             account_count: 0,
+            excess_returns: Vec::new(),
             offset: 0,
             is_complete: false,
             spill_lengths: Vec::new(),
@@ -152,7 +154,12 @@ impl RegionReplay {
             {
                 let page = page?;
                 for block in &page.blocks {
-                    record_links(block, self.state.machine.is_rebuilding(), &mut self.spill)?;
+                    let is_rebuilt = self.state.machine.is_rebuilding();
+                    let version = match is_rebuilt {
+                        true => genesis.protocol_version(),
+                        false => self.state.machine.administration.protocol_version,
+                    };
+                    record_links(block, is_rebuilt, version, &mut self.spill)?;
                     self.state.machine.apply_block(genesis, block, &mut self.spill)?;
                 }
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
@@ -198,7 +205,7 @@ impl RegionReplay {
                 key.id, key.bank
             )));
         }
-        check_links(file, &self.spill, machine.roots.start_height)?;
+        self.state.excess_returns = check_links(file, &self.spill, machine.roots.start_height)?;
         machine.spill_open_channel_batches(&mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state(file)?)

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use serde_json::json;
-use zledger_audit::{Finding, ReplayOptions, ReplayReport, TableOptions, replay_export};
+use zledger_audit::{
+    ExcessReturn, Finding, ReplayOptions, ReplayReport, TableOptions, replay_export,
+};
 use zledger_config::{Access, write_file};
 
 use super::{create_progress_bar, create_runtime, save_evidence};
@@ -157,6 +159,15 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
         writeln!(output, "shortfall: {amount} {currency}")?;
     }
     for (name, region) in &report.regions {
+        for ExcessReturn { original_id, sender, receiver, amount, currency } in
+            &region.excess_returns
+        {
+            writeln!(
+                output,
+                "incident: release 0.4 in {name} let bank {receiver} return more than transfer \
+                 {original_id} of bank {sender}; the returns now exceed it by {amount} {currency}"
+            )?;
+        }
         if let Some(height) = region.unverified_head_height {
             writeln!(
                 output,

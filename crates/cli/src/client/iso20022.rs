@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use zledger_client::api::MAX_BATCH_BODY_BYTES;
 use zledger_config::{Access, write_file};
-use zledger_iso20022::{Body, ReportSummary, TransactionSummary, parse_message};
+use zledger_iso20022::{ReportSummary, TransactionSummary};
 use zledger_types::{BankId, Hash, Principal};
 
 use super::output::{format_table, print_document};
@@ -71,9 +71,6 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
             "--bank is {bank}, but the credential {name:?} belongs to {holder}; nothing was sent"
         );
     }
-    let body = parse_message(&message).map(|message| message.body);
-    let has_payments = matches!(body, Ok(Ok(Body::Payments(_))));
-    let has_returns = matches!(body, Ok(Ok(Body::Returns(_))));
     let reply = session.client.send_iso20022(&region, message).await?;
     let summary =
         ReportSummary::parse(&reply).context("the reply is not a pacs.002 or camt.029")?;
@@ -85,19 +82,18 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
             .and_then(|mut file| file.write_all(&reply))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let ReportSummary { group, transactions, is_resolution, .. } = summary;
+    let ReportSummary { group, transactions, is_resolution, answers_returns, .. } = summary;
     let (count, id) = (transactions.len(), group.original_id);
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
-    let (code, state) = match (is_resolution, has_returns) {
+    let (code, state) = match (is_resolution, answers_returns) {
         (true, _) => ("RJCR", "not cancelled"),
         (_, true) => ("RJCT", "not returned"),
         _ => ("RJCT", "rejected"),
     };
     let rejected_count = transactions.iter().filter(|summary| summary.status == code).count();
     ensure!(rejected_count == 0, "{rejected_count} of {count} payments are {state}");
-    let is_undecided =
-        |it: &&TransactionSummary| (has_payments || has_returns) && it.reason.is_some();
-    let undecided_count = transactions.iter().filter(is_undecided).count();
+    // Only a status with an outcome has a receipt, which the client has verified.
+    let undecided_count = transactions.iter().filter(|it| it.outcome.is_none()).count();
     ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
     Ok(())
 }

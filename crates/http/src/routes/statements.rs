@@ -102,11 +102,7 @@ pub(crate) async fn get_account_statement<B: Backend>(
             return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
         }
     };
-    let end_ms = cursor.query.to_ms.unwrap_or_default();
-    // A period that has not begun ends at its start, which is not the time of the statement.
-    let is_empty = query.from_ms >= Some(end_ms);
-    let end =
-        convert_time(if is_empty { end_ms.min(get_ledger_time_ms(&service)) } else { end_ms });
+    let end = convert_time(cursor.query.to_ms.unwrap_or_default());
     let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
     let reader = StatementReader {
         service: service.clone(),
@@ -162,16 +158,23 @@ async fn open_dated_statement<B: Backend>(
     }
     let create_query = || {
         let now_ms = get_ledger_time_ms(service) + 1;
-        let end_ms = now_ms.max(query.from_ms.unwrap_or(0)).min(query.to_ms.unwrap_or(u64::MAX));
-        (StatementQuery { to_ms: Some(end_ms), ..query }, end_ms > now_ms)
+        if let Some(from_ms) = query.from_ms.filter(|&from_ms| from_ms > now_ms) {
+            let detail = format!(
+                "the period begins after the ledger's time {}, so a camt.053 has no opening \
+                 balance yet",
+                convert_time(now_ms)
+            );
+            return Err(Error::for_invalid_field("from", convert_time(from_ms), detail));
+        }
+        Ok(StatementQuery { to_ms: Some(now_ms.min(query.to_ms.unwrap_or(u64::MAX))), ..query })
     };
-    let (start, (mut interim, is_future)) = (tokio::time::Instant::now(), create_query());
+    let (start, mut interim) = (tokio::time::Instant::now(), create_query()?);
     loop {
         let cursor = open(interim).await?;
         if cursor.last_height < current.last_height {
             // The leader's clock is ahead of this replica's estimate.
-            (interim, _) = create_query();
-        } else if cursor.is_closed || is_future {
+            interim = create_query()?;
+        } else if cursor.is_closed {
             return Ok(StatementCursor { is_closed: false, ..cursor });
         }
         if start.elapsed() > INTERIM_TIMEOUT {

@@ -15,24 +15,38 @@ pub(crate) struct Element {
     pub currency: CompactString,
     pub children: Vec<Element>,
     text: CompactString,
-    /// Whether the document has any text in it, which may be only white space.
-    pub(super) has_text: bool,
 }
 
 impl Element {
     pub(super) fn new(namespace: Rc<str>, name: &str) -> Self {
-        let (currency, children, text, has_text) = Default::default();
-        Self { namespace, name: name.into(), currency, children, text, has_text }
+        let (currency, children, text) = Default::default();
+        Self { namespace, name: name.into(), currency, children, text }
     }
 
     pub(super) fn append_text(&mut self, text: &str) {
-        self.has_text |= !text.is_empty();
-        self.text.push_str(if self.text.is_empty() { text.trim_ascii_start() } else { text });
+        self.text.push_str(text);
     }
 
     /// Returns the text without surrounding white space.
     pub fn get_text(&self) -> &str {
-        self.text.trim_ascii_end()
+        self.text.trim_ascii()
+    }
+
+    /// Returns the text with its surrounding white space, unless that is indentation: it has a line
+    /// break, or is beside a child. Receivers join consecutive `Ustrd`, so those keep all of it.
+    pub fn get_untrimmed_text(&self) -> &str {
+        let (text, trimmed) = (self.text.as_str(), self.get_text());
+        if !self.children.is_empty() {
+            return trimmed;
+        }
+        if self.name == "Ustrd" || trimmed.is_empty() {
+            // The schemas accept white space as a text, but not an empty one.
+            return if trimmed.is_empty() && text.contains('\n') { " " } else { text };
+        }
+        let (start, end) =
+            (text.len() - text.trim_ascii_start().len(), text.trim_ascii_end().len());
+        let start = if text[..start].contains('\n') { start } else { 0 };
+        &text[start..if text[end..].contains('\n') { end } else { text.len() }]
     }
 
     /// Returns the text of an element that must have no children.
@@ -45,7 +59,7 @@ impl Element {
     /// Returns the total length of the names and values in the subtree.
     pub fn compute_size(&self) -> usize {
         let children_size: usize = self.children.iter().map(Self::compute_size).sum();
-        1 + self.name.len() + self.currency.len() + self.text.len() + children_size
+        1 + self.name.len() + self.currency.len() + self.get_text().len() + children_size
     }
 
     pub fn list_children<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a Self> {

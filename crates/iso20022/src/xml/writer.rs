@@ -36,10 +36,7 @@ impl XmlWriter<'_> {
             self.append([" Ccy=\"", &escape(element.currency.as_str()), "\""]);
         }
         self.append([">"]);
-        // The schemas accept white space as a text, but not an empty one.
-        let is_blank =
-            element.has_text && element.children.is_empty() && element.get_text().is_empty();
-        self.append_escaped(if is_blank { " " } else { element.get_text() });
+        self.append_sender_text(element.get_untrimmed_text());
         for child in &element.children {
             // A long namespace is repeated for each child that differs from its parent.
             if self.0.len() > MAX_DETAILS_BYTES {
@@ -108,6 +105,19 @@ impl XmlWriter<'_> {
             write_content(writer);
             writer.close(name);
         });
+    }
+
+    /// Like [`Self::write_text`], for a text from a sender's message.
+    pub fn write_sender_text(&mut self, path: &str, text: &str) {
+        self.write_element(path, |writer| writer.append_sender_text(text));
+    }
+
+    /// A reader would turn a literal carriage return into a line feed.
+    fn append_sender_text(&mut self, text: &str) {
+        for (index, part) in text.split('\r').enumerate() {
+            self.append([if index == 0 { "" } else { "&#13;" }]);
+            self.append_escaped(part);
+        }
     }
 
     fn append_escaped(&mut self, text: &str) {

@@ -6,7 +6,7 @@ use zledger_types::service::{Status, TransferRecord};
 
 use crate::support::{Ledger, edit_message, parse_instruction};
 
-fn parse_cancellations(content: &str) -> Result<Vec<Cancellation>, StatusReason> {
+pub fn parse_cancellations(content: &str) -> Result<Vec<Cancellation>, StatusReason> {
     let message = format!(
         "<E><AppHdr/><Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'>\
          <FIToFIPmtCxlReq><Assgnmt><Id>C-1</Id></Assgnmt>{content}</FIToFIPmtCxlReq></Document></E>"

@@ -7,9 +7,10 @@ use zledger_api::{
 use zledger_iso20022::{Camt053Encoder, Instruction, Router, RoutingContext, convert_payment};
 use zledger_types::{BankId, Transfer};
 
+use crate::chain::Chain;
 use crate::support::{Ledger, edit_message, format_message, format_transaction, parse_instruction};
 
-fn create_transfer(instruction: &Instruction) -> Transfer {
+pub fn create_transfer(instruction: &Instruction) -> Transfer {
     let Ledger { genesis, directory, time, .. } = &Ledger::new();
     let context = RoutingContext { genesis, directory, time_ms: time.as_millisecond() as u64 };
     let mut route = Router::new(context, BankId(1)).unwrap().route_payment(instruction);
@@ -80,10 +81,10 @@ fn payment_above_the_limit_is_rejected_and_not_truncated() {
     let texts = "<Ustrd>text</Ustrd>".repeat(1000);
     let message =
         edit_message(&[("</CdtTrfTxInf>", &format!("<RmtInf>{texts}</RmtInf></CdtTrfTxInf>"))]);
-    let transfer = create_transfer(&parse_instruction(message).unwrap());
-    assert_eq!(transfer.get_details(), None);
-    assert_eq!(transfer.get_payment().unwrap().rejection_code.as_deref(), Some("FF01"));
-    assert_eq!(transfer.credit_account.bank(), BankId::TREASURY);
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    assert_eq!(chain.submit_message(&ledger, &message), "RJCT FF01");
+    assert!(chain.records.is_empty());
+    assert_eq!(chain.submit_message(&ledger, &edit_message(&[])), "ACSC");
 }
 
 #[test]

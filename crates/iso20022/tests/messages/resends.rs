@@ -312,3 +312,23 @@ fn an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2() {
     assert_eq!(text.matches("<StsRsnInf>").count(), 2);
     assert!(SavedReport::parse(text.replace("DUPL", "AG09").as_bytes()).is_err());
 }
+
+#[test]
+fn every_form_of_the_duplicate_flag_withholds_a_resend() {
+    let [original, resend] =
+        [1, 2].map(|it| format_message(&[format_payment(&format!("EndToEndId=E UETR={it}"))]));
+    for (header, expected) in [
+        ("<AppHdr><Dup><Ref>1</Ref></Dup></AppHdr>", "PDNG DUPL"),
+        ("<AppHdr><Dup/></AppHdr>", "PDNG DUPL"),
+        ("<Trailer><PDE>1348120811</PDE></Trailer>", "PDNG DUPL"),
+        ("<Trailer><PDM/></Trailer>", "PDNG DUPL"),
+        ("<SnFPDMHistory><SnFDeliveryHistory/></SnFPDMHistory>", "PDNG DUPL"),
+        ("<PossibleDuplicateIndicator>TRUE</PossibleDuplicateIndicator>", "PDNG DUPL"),
+        ("<PssblDplctFlg>1</PssblDplctFlg>", "PDNG DUPL"),
+        ("<AppHdr><PssblDplct>false</PssblDplct><CpyDplct/></AppHdr>", "ACSC"),
+        ("<AppHdr><Rltd><Dup/></Rltd></AppHdr>", "ACSC"),
+    ] {
+        let resend = format!("<Envelope>{header}{resend}</Envelope>");
+        assert_eq!(submit_messages([&original, &resend]), ["ACSC", expected], "{header}");
+    }
+}

@@ -101,3 +101,12 @@ fn every_ledger_account_of_a_side_must_agree() {
         );
     }
 }
+
+#[test]
+fn the_previous_agents_account_is_debited_under_its_name_in_any_version() {
+    for name in ["PrvsInstgAgtAcct", "PrvsInstgAgt1Acct"] {
+        let account = format_account(name, "sg:1:7") + "<Dbtr>";
+        let message = edit_message(&[("<Dbtr>", &account)]);
+        assert_eq!(Ledger::new().route_message(&message), "sg:1:7 fra:3:30", "{name}");
+    }
+}

@@ -231,9 +231,16 @@ fn later_versions_tell_payments_apart_by_their_second_id() {
 
 /// An old record: a summary has no trace of the `TxId` beside a UETR.
 #[test]
-#[should_panic(expected = "an unpaid payment is reported as settled")]
 fn an_earlier_summary_tells_payments_apart_by_their_second_id() {
     assert_ne!(submit_other_transaction_id(V1), "ACSC", "an unpaid payment is reported as settled");
+    let original = edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]);
+    let (ledger, mut chain) = (Ledger::create_upgraded(), create_chain(V1, &original));
+    let statuses = [original, edit_message(&[])].map(|it| chain.submit_message(&ledger, &it));
+    assert_eq!((statuses, chain.records.len()), (["PDNG NARR", "ACSC"].map(String::from), 1));
+    for (ids, expected) in [("<OrgnlTxId>T-2</OrgnlTxId>", "PDNG NARR"), ("", "ACSC")] {
+        let query = format!("{ids}<OrgnlUETR>{UETR}</OrgnlUETR>");
+        assert_eq!(chain.respond_to_query(&ledger, &query), expected);
+    }
 }
 
 #[test]
@@ -247,8 +254,11 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
             (format_with_ids("TxId=T", 1), "PDNG DUPL"),
             (format_with_ids("TxId=T", 2), "PDNG DUPL"),
             (format_with_ids("TxId=U", 2).replace("12.50", "7"), "ACSC"),
-            // No key has the payee, so a distinct payment needs a UETR.
-            (format_with_ids("TxId=U", 2).replace("Erika", "Max"), "PDNG DUPL"),
+            // With a common `EndToEndId`, a distinct payment needs a UETR. A placeholder is no id.
+            (
+                format_with_ids("TxId=U", 2).replace("Erika", "Max"),
+                if id == "NOTPROVIDED" { "ACSC" } else { "PDNG DUPL" },
+            ),
             (format_with_ids("TxId=U UETR=2", 2).replace("Erika", "Max"), "ACSC"),
             (format_with_ids("TxId=U UETR=2", 2), "ACSC"),
         ] {
@@ -331,4 +341,33 @@ fn a_resend_does_not_depend_on_the_time() {
         instructions.map(|it| it.unwrap().has_same_schedule_at([0, 1 << 42])),
         [false, true]
     );
+}
+
+#[test]
+fn an_old_record_is_not_paid_again_by_a_flagged_resend_that_changes_its_end_to_end_id_or_amount() {
+    for version in RELEASED_VERSIONS {
+        for (ids, [old, new], expected) in [
+            (["E", "NOTPROVIDED"], ["", ""], "PDNG DUPL"),
+            (["NOTPROVIDED", "E"], ["", ""], "PDNG DUPL"),
+            (["E", "E"], ["12.50", "7"], "PDNG DUPL"),
+            (["E", "NOTPROVIDED"], ["Erika", "Max"], "ACSC"),
+            (["NOTPROVIDED", "E"], ["Erika", "Max"], "ACSC"),
+        ] {
+            let [original, resend] =
+                [0, 1].map(|it| [format_payment(&format!("EndToEndId={} UETR={it}", ids[it]))]);
+            let resend = format_flagged_message(&resend).replace("M-2", "M-1").replace(old, new);
+            let status = submit_after_upgrade(version, &format_message(&original), &resend);
+            assert_eq!(status, expected, "{version} {ids:?} {new}");
+        }
+    }
+}
+
+#[test]
+fn a_search_among_too_many_summaries_of_one_amount_withholds_the_payment() {
+    let new = format_message(&[format_payment("EndToEndId=NA TxId=T").replace("Erika", "Max")]);
+    for (count, expected) in [(255, "ACSC"), (256, "PDNG DUPL")] {
+        let old = (0..count).map(|it| format_payment(&format!("EndToEndId=NA UETR={it}")));
+        let old = format_message(&Vec::from_iter(old));
+        assert_eq!(submit_after_upgrade(V1, &old, &new), expected);
+    }
 }

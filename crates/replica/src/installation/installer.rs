@@ -165,7 +165,7 @@ impl Installer {
         (files, mut fetcher): (Files, Fetcher),
         health: &Health,
     ) -> io::Result<()> {
-        let index = Index::open(self.disk.clone(), INDEX_NAME, self.config.settings.index)?;
+        let index = Index::open(self.disk.clone(), INDEX_NAME, self.config.get_index_options())?;
         let (durable_height, height) = (index.get_durable_height(), files.blocks.records.len());
         if durable_height < height {
             let message =

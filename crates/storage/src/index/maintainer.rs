@@ -268,8 +268,16 @@ impl IndexMaintainer {
         let listed_runs = runs.list_runs().map(|run| run.descriptor).collect();
         let (discarded_height, next_run_id) = (shared.discarded_height, jobs.next_run_id);
         let stored_height = shared.ingest.lock().durable_height;
-        Manifest { durable_height, fingerprint, discarded_height, next_run_id, runs: listed_runs }
-            .store(&*shared.disk, &shared.name, stored_height)?;
+        let key_version = shared.options.key_version;
+        Manifest {
+            durable_height,
+            fingerprint,
+            discarded_height,
+            next_run_id,
+            runs: listed_runs,
+            key_version,
+        }
+        .store(&*shared.disk, &shared.name, stored_height)?;
         self.publish_runs(jobs, runs, Some(input));
         merged_runs
             .iter()

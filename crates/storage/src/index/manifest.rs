@@ -18,9 +18,6 @@ use crate::format::{
 };
 
 const MAGIC: Magic = *b"ZLIDXMAN";
-/// The version of the derivation of keys, in the second parameter of the header. Releases up to 0.3
-/// write 0 there, and ignore it.
-const KEY_VERSION: u64 = 1;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 #[derive(Default)]
@@ -33,6 +30,9 @@ pub(super) struct Manifest {
     pub discarded_height: u64,
     pub next_run_id: u64,
     pub runs: Vec<RunDescriptor>,
+    /// See [`IndexOptions::key_version`](super::IndexOptions::key_version). It is the second
+    /// parameter of the header. Releases up to 0.3 write 0 there, and ignore it.
+    pub key_version: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,15 +53,19 @@ struct Trailer {
 
 impl Manifest {
     /// Reads the manifest, or returns an empty one, and removes the runs that it does not list.
-    pub fn recover(disk: &dyn Disk, index_name: &str) -> io::Result<Self> {
+    pub fn recover(disk: &dyn Disk, index_name: &str, key_version: u64) -> io::Result<Self> {
         // A power loss must not bring back an older manifest after its runs were removed.
         disk.sync_directory()?;
         let (names, name) = (disk.list()?, format_manifest_name(index_name));
+        let read_current = |name| {
+            let (manifest, run_ids) = Self::read(disk, name)?;
+            io::Result::Ok((manifest.discard_unless_version(key_version), run_ids))
+        };
         let (mut manifest, mut run_ids) =
-            if names.contains(&name) { Self::read(disk, &name)? } else { Default::default() };
+            if names.contains(&name) { read_current(&name)? } else { Default::default() };
         let rebuild_name = format_rebuild_name(index_name);
         if names.contains(&rebuild_name) {
-            let rebuild = manifest.is_rebuilding().then(|| Self::read(disk, &rebuild_name));
+            let rebuild = manifest.is_rebuilding().then(|| read_current(&rebuild_name));
             // An earlier release may have crashed while it removed the files of the rebuild.
             let is_stored = |&id: &u64| names.contains(&format_run_name(index_name, id));
             match rebuild.transpose()?.filter(|(_, ids)| ids.iter().all(is_stored)) {
@@ -88,6 +92,14 @@ impl Manifest {
             disk.remove(name)?;
         }
         Ok(manifest)
+    }
+
+    fn discard_unless_version(self, key_version: u64) -> Self {
+        if self.key_version == key_version {
+            return self;
+        }
+        let discarded_height = self.discarded_height.max(self.durable_height);
+        Self { discarded_height, next_run_id: self.next_run_id, key_version, ..Self::default() }
     }
 
     fn is_rebuilding(&self) -> bool {
@@ -119,8 +131,12 @@ impl Manifest {
         let runs = self.runs.iter().map(|run| (run.fingerprint, run.has_bound_pages)).collect();
         let trailer = encode_value(&Trailer { fingerprint, discarded_height, runs });
         let temporary_name = format_manifest_name(index_name) + TEMPORARY_SUFFIX;
-        let mut file =
-            StoredFile::create(disk, &temporary_name, MAGIC, [bytes.len() as u64, KEY_VERSION])?;
+        let mut file = StoredFile::create(
+            disk,
+            &temporary_name,
+            MAGIC,
+            [bytes.len() as u64, self.key_version],
+        )?;
         bytes.extend(compute_checksum([0, HEADER_SIZE], &bytes));
         let checksum = compute_checksum([0, HEADER_SIZE + bytes.len() as u64], &trailer);
         file.write_at(HEADER_SIZE, &[&bytes[..], &trailer, &checksum].concat())?;
@@ -134,7 +150,7 @@ impl Manifest {
         Self::read(disk, &format_manifest_name(index_name)).map(drop)
     }
 
-    /// A manifest of an earlier release is read as an empty one. Also returns the ids of the runs
+    /// A manifest without a trailer is read as an empty one. Also returns the ids of the runs
     /// that the file lists.
     fn read(disk: &dyn Disk, name: &str) -> io::Result<(Self, Vec<u64>)> {
         let (file, [size, key_version]) = StoredFile::open(disk, name, MAGIC)?;
@@ -153,10 +169,6 @@ impl Manifest {
         let trailer = decode_value(&trailer).filter(|it: &Trailer| it.runs.len() == runs.len());
         let Trailer { fingerprint, discarded_height, runs: bindings } =
             trailer.ok_or_else(report_malformed)?;
-        if key_version != KEY_VERSION {
-            let discarded_height = discarded_height.max(durable_height);
-            return Ok((Self { discarded_height, next_run_id, ..Self::default() }, run_ids));
-        }
         let describe_run = |((id, page_count), (fingerprint, has_bound_pages))| RunDescriptor {
             id,
             page_count,
@@ -164,7 +176,10 @@ impl Manifest {
             has_bound_pages,
         };
         let runs = runs.into_iter().zip(bindings).map(describe_run).collect();
-        Ok((Self { durable_height, fingerprint, discarded_height, next_run_id, runs }, run_ids))
+        Ok((
+            Self { durable_height, fingerprint, discarded_height, next_run_id, runs, key_version },
+            run_ids,
+        ))
     }
 }
 

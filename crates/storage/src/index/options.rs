@@ -35,6 +35,8 @@ pub struct IndexOptions {
     /// factor. Beyond it, a second layer costs a second read, and cuts the writes to a tenth. A low
     /// value suits a disk with little write endurance. See `journal/id-index.md`.
     pub max_single_layer_factor: u64,
+    /// The version of the caller's derivation of keys, from 1. An index of another one opens empty.
+    pub key_version: u64,
 }
 
 impl Default for IndexOptions {
@@ -46,6 +48,7 @@ impl Default for IndexOptions {
             step_entries: 1 << 14,
             summary_shard_count: 64,
             max_single_layer_factor: 500,
+            key_version: 1,
         }
     }
 }

@@ -17,6 +17,7 @@ pub const OPTIONS: IndexOptions = IndexOptions {
     step_entries: 500,
     summary_shard_count: 4,
     max_single_layer_factor: 1000,
+    key_version: 1,
 };
 /// The cache holds three filter pages, so lookups evict filters.
 const SMALL_CACHE_OPTIONS: IndexOptions = IndexOptions { filter_cache_bytes: 3 * 4096, ..OPTIONS };

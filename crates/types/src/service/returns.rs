@@ -1,9 +1,11 @@
 //! How the sender of a return chooses its id and its amount.
 //!
 //! The n-th return of an original has an id that follows from n, so the rule of one outcome per id
-//! orders concurrent returns. A sender submits at n only after it has read all earlier returns, and
-//! reads on after a conflict. An earlier return can only change from held, which counts as paid, to
-//! settled or refunded, so what the sender read never understates their total.
+//! orders concurrent returns. A sender submits under the first free id after the last return that it
+//! has read, and reads on after a conflict. Two senders that have read the same returns therefore
+//! compete for one id, whichever ids the bank uses for other requests. An earlier return can only
+//! change from held, which counts as paid, to settled or refunded, so what the sender read never
+//! understates their total.
 
 use std::collections::{HashMap, HashSet};
 
@@ -82,17 +84,21 @@ impl ReturnCursor {
         })
     }
 
-    /// Moves past the highest id in `records` or `used_ids`. A lower one can be free, because a
-    /// region's rebuild restores the returns that were credited, but not the rejected ones.
+    /// Moves past the last return in `records`, and then to the first id that is neither in `records`
+    /// nor in `used_ids`. An id before that return can be free, because a region's rebuild restores
+    /// the returns that were credited, but not the rejected ones.
     pub fn skip_used_ids(
         &mut self,
         records: &HashMap<TransferId, TransferRecord>,
         used_ids: &HashSet<TransferId>,
     ) {
         let ids = Vec::from_iter(self.list_next_ids());
-        let last_index =
-            ids.iter().rposition(|id| records.contains_key(id) || used_ids.contains(id));
-        for id in &ids[..last_index.map_or(0, |index| index + 1)] {
+        let has_return = |id| records.get(id).is_some_and(|it| it.transfer.get_return().is_some());
+        let last_index = ids.iter().rposition(has_return);
+        for (index, id) in ids.iter().enumerate() {
+            if Some(index) > last_index && !records.contains_key(id) && !used_ids.contains(id) {
+                return;
+            }
             self.advance(records.get(id));
         }
     }
@@ -143,14 +149,16 @@ mod tests {
     use super::*;
     use crate::{Position, RegionId};
 
-    #[test]
-    fn return_after_a_lost_one_still_counts() {
+    fn create_record(transfer: Transfer) -> TransferRecord {
+        let position = Position { height: 1, index: 0 };
+        TransferRecord { transfer, status: Status::Settled, position, time_ms: 0 }
+    }
+
+    /// Returns an original, and a request to return all of it.
+    fn create_original_and_request() -> (Transfer, ReturnRequest) {
         let [payer, payee] =
             [1, 2].map(|bank| AccountId::new(RegionId(0), BankId(bank), 1).unwrap());
         let (amount, currency) = (Amount::new(100).unwrap(), "EUR".parse().unwrap());
-        let position = Position { height: 1, index: 0 };
-        let create_record =
-            |transfer| TransferRecord { transfer, status: Status::Settled, position, time_ms: 0 };
         let original = Transfer {
             id: TransferId([1; 16]),
             debit_account: payer,
@@ -167,7 +175,48 @@ mod tests {
             payment: None,
             is_flagged: false,
         };
-        let request = ReturnRequest { amount, currency, deadline_ms: None, content };
+        (original, ReturnRequest { amount, currency, deadline_ms: None, content })
+    }
+
+    #[test]
+    fn returns_never_exceed_their_original_in_any_order_with_other_uses_of_their_ids() {
+        let (original, request) = create_original_and_request();
+        let start = ReturnCursor::new(create_record(original.clone())).unwrap();
+        let ids = Vec::from_iter(start.list_next_ids());
+        // Each digit is a step: one of two senders reads or submits, or the bank uses one of three ids.
+        for schedule in 0..5_u32.pow(6) {
+            let (mut records, mut pending) = (HashMap::new(), [None, None]);
+            for step in (0..6).map(|index| (schedule / 5_u32.pow(index) % 5) as usize) {
+                let transfer = match pending.get_mut(step) {
+                    None => Some(Transfer { id: ids[[0, 1, 31][step - 2]], ..original.clone() }),
+                    Some(slot @ None) => {
+                        let mut cursor = start.clone();
+                        cursor.skip_used_ids(&records, &HashSet::new());
+                        *slot = cursor.create_transfer(&request);
+                        None
+                    }
+                    Some(slot) => slot.take(),
+                };
+                if let Some(transfer) = transfer {
+                    records.entry(transfer.id).or_insert(create_record(transfer));
+                }
+            }
+            let paid = records.values().filter(|it| it.transfer.credit_account.bank() == BankId(1));
+            assert!(paid.count() <= 1, "schedule {schedule} returns the original twice");
+        }
+    }
+
+    #[test]
+    fn another_request_under_the_last_id_uses_up_only_that_id() {
+        let (original, request) = create_original_and_request();
+        let mut cursor = ReturnCursor::new(create_record(original)).unwrap();
+        cursor.skip_used_ids(&HashMap::new(), &cursor.list_next_ids().skip(1).collect());
+        assert_eq!(cursor.create_transfer(&request).unwrap().get_return().unwrap().number, 1);
+    }
+
+    #[test]
+    fn return_after_a_lost_one_still_counts() {
+        let (original, request) = create_original_and_request();
         let mut cursor = ReturnCursor::new(create_record(original)).unwrap();
         let mut after_first = cursor.clone();
         after_first.advance(None);

@@ -73,6 +73,15 @@ fn find_violation_with_rebuild(
     events: &[Event<'static>],
     rebuilt_count: u64,
 ) -> Option<String> {
+    check_history(outcome, events, rebuilt_count, ProtocolVersion::V4).err()
+}
+
+fn check_history(
+    outcome: Outcome,
+    events: &[Event<'static>],
+    rebuilt_count: u64,
+    version: ProtocolVersion,
+) -> Result<Vec<ExcessReturn>, String> {
     let directory = tempfile::tempdir().unwrap();
     let mut spill = Spill::open(directory.path(), 1, &[]).unwrap();
     let mut export = RecordFile::open_for_append(&directory.path().join("export"), 0).unwrap();
@@ -89,13 +98,14 @@ fn find_violation_with_rebuild(
             events: zledger_merkle::Frontier::default().head(),
         };
         let page = BlockPage(vec![ExportedBlock { header, events: vec![event.clone()] }]);
-        record_links(&page.0[0], (3..3 + rebuilt_count).contains(&height), &mut spill).unwrap();
+        let is_rebuilt = (3..3 + rebuilt_count).contains(&height);
+        record_links(&page.0[0], is_rebuilt, version, &mut spill).unwrap();
         record_page(&page.0, export.get_length(), &mut spill).unwrap();
         export.append(&page.encode()).unwrap();
     }
     match check_links(&export, &spill, 0) {
-        Ok(()) => None,
-        Err(Fault::Rule(cause)) => Some(cause),
+        Ok(excess_returns) => Ok(excess_returns),
+        Err(Fault::Rule(cause)) => Err(cause),
         Err(_) => panic!("the check did not complete"),
     }
 }
@@ -153,4 +163,28 @@ fn returns_exceed_their_original_only_until_the_refunds_of_the_same_rebuild() {
     assert_eq!(find_violation_with_rebuild(Outcome::Settled, &events, 3), None);
     let violation = find_violation_with_rebuild(Outcome::Settled, &events, 2);
     assert!(violation.unwrap().contains("exceed it"));
+}
+
+#[test]
+fn excess_after_a_skipped_number_is_an_incident_only_before_version_5() {
+    let create_numbered_return = |number, amount| {
+        let transfer = create_return(amount, ORIGINAL_POSITION);
+        let details = ReturnDetails { number, ..transfer.get_return().unwrap().clone() };
+        Transfer { reference: Some(Reference::Return(details.into()).into()), ..transfer }
+    };
+    let pay_back = |number, amount| create_request(create_numbered_return(number, amount), HELD);
+    let list_amounts = |events: &[_], version| {
+        let excess_returns = check_history(Outcome::Settled, events, 0, version);
+        excess_returns.map(|it| Vec::from_iter(it.into_iter().map(|excess| excess.amount)))
+    };
+    let refund = create_refund(create_numbered_return(2, 30));
+    let events = [pay_back(33, 100), pay_back(1, 70), pay_back(2, 30), refund];
+    assert_eq!(list_amounts(&events, ProtocolVersion::V4), Ok(vec!["0.70".to_owned()]));
+    for (events, version) in [
+        (&events[..], ProtocolVersion::V5),
+        (&[pay_back(1, 100), pay_back(2, 100)], ProtocolVersion::V4),
+        (&[pay_back(1, 1), pay_back(3, 101)], ProtocolVersion::V4),
+    ] {
+        assert!(list_amounts(events, version).unwrap_err().contains("exceed it"));
+    }
 }

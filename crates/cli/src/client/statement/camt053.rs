@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use zledger_client::api::{AccountId, EntryKind, StatementEntry};
 use zledger_client::{Client, Origin, StatementQuery};
@@ -32,8 +32,11 @@ pub async fn find_interim_end(
     let (time, lead_ms) = (clock.time, clock.ledger_lead_ms);
     let now =
         Timestamp::from_millisecond(time.as_millisecond().saturating_add_unsigned(lead_ms + 1))?;
-    if from > Some(now) {
-        return Ok(from);
+    if let Some(from) = from.filter(|&from| from > now) {
+        bail!(
+            "the period begins at {from}, after the ledger's time {now}, so a camt.053 has no \
+             opening balance yet; check --date and --time-zone"
+        );
     }
     let (start, end) = (Instant::now(), to.map_or(now, |to| to.min(now)));
     while !is_closed_at(Some(end)).await? {

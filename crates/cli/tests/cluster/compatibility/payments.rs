@@ -94,6 +94,11 @@ fn read_message(cluster: &TestCluster, version: u8, name: &str) -> String {
     std::fs::read_to_string(path).unwrap()
 }
 
+fn remove_transaction_id(message: &str) -> String {
+    let (start, rest) = message.split_once("<TxId>").unwrap();
+    [start, rest.split_once("</TxId>").unwrap().1].concat()
+}
+
 /// Returns `message`, in which each payment has a new UETR if `has_uetr`, and otherwise none.
 fn replace_uetrs(message: &str, has_uetr: bool) -> String {
     let replace_uetr = |part: &str| match part.strip_suffix("</PmtId>") {
@@ -147,7 +152,9 @@ async fn new_payment_waits_for_version_3() {
 #[tokio::test]
 async fn statement_of_a_version_1_payment_is_that_of_release_0_1() {
     let cluster = start_set("0.1.0-payments", |_| ()).await;
-    assert_eq!(submit_text(&cluster, &read_message(&cluster, 1, "uetr")).await, "ACSC");
+    let message = read_message(&cluster, 1, "uetr");
+    assert_eq!(submit_text(&cluster, &message).await, "PDNG NARR");
+    assert_eq!(submit_text(&cluster, &remove_transaction_id(&message)).await, "ACSC");
     for account in ["sg:1:1", "sg:2:1"] {
         let json = cluster.run_text(&format!("account statement {account} --format json")).await;
         assert!(json.contains("U-1 [pacs.008") && !json.contains("iso20022"), "{json}");
@@ -170,13 +177,15 @@ async fn payments_in_the_set_of_each_release_are_not_paid_again() {
         assert_eq!(cluster.send_payments(&[&original]).await, ["ACSC"]);
         wait_for_other_region(&cluster).await;
         let rejected = Payment::new("sg:1:9", "sg:4:1200", 1000);
-        for (payment, expected) in
-            [(renewed, "PDNG DUPL"), (rejected, "PDNG DUPL"), (distinct, "ACSC")]
-        {
-            assert_eq!(
-                submit_text(&cluster, &add_flag(&format_message(&[&payment]))).await,
-                expected
-            );
+        // An old record has no `MsgId`, so its `EndToEndId` alone withholds a flagged payment.
+        for (payment, end_to_end_id, expected) in [
+            (&renewed, ">E<", "PDNG DUPL"),
+            (&rejected, ">E<", "PDNG DUPL"),
+            (&distinct, ">E<", "PDNG DUPL"),
+            (&distinct, ">F<", "ACSC"),
+        ] {
+            let message = add_flag(&format_message(&[payment])).replace(">E<", end_to_end_id);
+            assert_eq!(submit_text(&cluster, &message).await, expected);
         }
         assert_eq!(cluster.get_balances("sg:1:9").await, (9, 0));
     }
@@ -194,8 +203,10 @@ async fn payment_of_any_release_is_not_paid_again_under_any_ids() {
             let read = |name| read_message(&cluster, version, name);
             // A summary lacks the `TxId` beside its UETR.
             let copy_status = if version == 1 { "PDNG DUPL" } else { "RJCT AM05" };
+            let resend_status = if version == 1 { "PDNG NARR" } else { "ACSC" };
             for (message, expected) in [
-                (read("uetr"), "ACSC"),
+                (read("uetr"), resend_status),
+                (remove_transaction_id(&read("uetr")), "ACSC"),
                 (add_flag(&replace_uetrs(&read("uetr"), true)), "PDNG DUPL"),
                 (replace_uetrs(&read("uetr"), false), copy_status),
                 (read("transaction-id"), "ACSC"),

@@ -157,3 +157,30 @@ async fn receiver_finds_its_payment_at_any_index_of_a_message() {
     assert_eq!(send_query(&cluster, "bank-2", ids, "").await, "PDNG NARR");
     assert_eq!(send_query(&cluster, "bank-2", &format!("{ids} OrgnlTxId=T"), "").await, "ACSC");
 }
+
+#[tokio::test]
+async fn receiver_is_told_that_its_search_by_transaction_id_was_truncated() {
+    let cluster = start_cluster(1).await;
+    let own = format_payment("M-1", "EndToEndId=E TxId=T UETR");
+    assert_eq!(submit_text(&cluster, &own).await, "ACSC");
+    let format_other = |_| format_transaction("EndToEndId=E TxId=T UETR").replace(BICS[1], BICS[2]);
+    let others = Vec::from_iter((0..16).map(format_other));
+    submit_text(&cluster, &format_group("M-2", &Vec::from_iter(others.iter().map(String::as_str))))
+        .await;
+    assert_eq!(send_query(&cluster, "bank-2", "OrgnlTxId=T", "").await, "PDNG NARR");
+}
+
+#[tokio::test]
+async fn command_fails_for_a_query_about_an_unknown_payment() {
+    let cluster = start_cluster(1).await;
+    assert_eq!(submit_text(&cluster, &format_payment("M", "EndToEndId=E TxId=T")).await, "ACSC");
+    let write_query = |ids| {
+        std::fs::write(cluster.get_directory().join("query.xml"), format_query(ids, "")).unwrap();
+        "iso20022 submit query.xml --bank 1"
+    };
+    cluster.run_text(write_query("OrgnlTxId=T")).await;
+    for ids in ["OrgnlTxId=U", "OrgnlTxId=T OrgnlEndToEndId=F"] {
+        let output = cluster.run_failing(write_query(ids)).await;
+        assert!(output.contains("1 of 1 payments may be unpaid"), "{output}");
+    }
+}

@@ -150,9 +150,12 @@ async fn interim_statement_has_exactly_the_entries_before_its_end() {
 #[tokio::test]
 async fn statement_of_a_future_period_is_not_created_in_the_future() {
     let cluster = start_cluster(1).await;
-    let query = "from=2200-01-01T00:00:00Z&format=camt053";
-    let statement = read_statement(&cluster, "sg:1:1", query).await;
-    assert!(*list_texts(&statement, "<CreDtTm>")[0] < *"2200", "{statement}");
+    let path = "/v1/accounts/sg:1:1/statement?from=2200-01-01T00:00:00Z&format=camt053";
+    let reply = cluster.get_client("bank-1").send_raw_request("sg", Method::GET, path, "").await;
+    assert!(reply.is_err_and(|error| error.to_string().contains("no opening balance yet")));
+    let command = "account statement sg:1:1 --format camt053 --date 2200-01-01";
+    let output = cluster.run_failing(command).await;
+    assert!(output.contains("no opening balance yet") && !output.contains("<Bal>"), "{output}");
 }
 
 #[tokio::test]

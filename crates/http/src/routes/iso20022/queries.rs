@@ -23,6 +23,36 @@ const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
 const SIMILAR_RECORD_COUNT: usize = 16;
 
+/// The records of a lookup that the bank may read.
+#[derive(Default)]
+pub(super) struct SearchResult {
+    records: PaymentRecords,
+    /// The keys of which a sender may have more records than were read.
+    truncated_keys: BTreeSet<PaymentKey>,
+}
+
+impl SearchResult {
+    /// Adds the `found` records of one sender that satisfy `is_readable`.
+    fn add_records(
+        &mut self,
+        found: PaymentRecords,
+        is_readable: impl Fn(&TransferRecord) -> bool,
+    ) {
+        self.records.block_times_ms.extend(found.block_times_ms);
+        for (id, list) in found.by_id {
+            self.records.by_id.entry(id).or_default().extend(list.into_iter().filter(&is_readable));
+        }
+        for (key, list) in found.by_key {
+            self.truncated_keys.extend((list.len() >= SIMILAR_RECORD_COUNT).then_some(key));
+            self.records
+                .by_key
+                .entry(key)
+                .or_default()
+                .extend(list.into_iter().filter(&is_readable));
+        }
+    }
+}
+
 pub(super) async fn respond_to_queries<B: Backend>(
     service: &Service<B>,
     bank: BankId,
@@ -36,7 +66,7 @@ pub(super) async fn respond_to_queries<B: Backend>(
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
         .map(|query| {
-            let mut records = query.list_transfer_ids().flat_map(|id| sent.get_by_id(id));
+            let mut records = query.list_transfer_ids().flat_map(|id| sent.records.get_by_id(id));
             records.any(|record| query.is_answered_by(&record.transfer, context))
         })
         .collect();
@@ -66,11 +96,13 @@ pub(super) async fn read_sent_records<B: Backend, Item: Send + 'static>(
     bank: BankId,
     items: Vec<Item>,
     get_query: fn(&Item) -> &StatusQuery,
-) -> Result<(Vec<Item>, PaymentRecords)> {
+) -> Result<(Vec<Item>, SearchResult)> {
     let item_count = items.len();
     let create = move || Ok((create_lookup(items.iter().map(get_query)), items));
     let (lookup, items) = service.run_job(item_count, create).await?;
-    Ok((items, service.backend.find_payments(bank, lookup).await?))
+    let mut result = SearchResult::default();
+    result.add_records(service.backend.find_payments(bank, lookup).await?, |_| true);
+    Ok((items, result))
 }
 
 fn check_lookup_count(lookup_count: usize) -> Result<()> {
@@ -94,11 +126,11 @@ pub(super) fn create_lookup<'a>(
 
 /// Returns the records of `query`, and marks it if the lookup may have omitted some.
 pub(super) fn list_records<'a>(
-    records: &'a PaymentRecords,
+    SearchResult { records, truncated_keys }: &'a SearchResult,
     query: &mut StatusQuery,
 ) -> Vec<&'a TransferRecord> {
     query.add_block_times(records);
-    if query.list_keys().any(|key| records.get_by_key(key).len() >= SIMILAR_RECORD_COUNT) {
+    if query.list_keys().any(|key| truncated_keys.contains(&key)) {
         query.mark_search_truncated();
     }
     let mut found: Vec<_> =
@@ -115,10 +147,10 @@ pub(super) async fn read_received_records<B: Backend>(
     bank: BankId,
     directory: &Directory,
     lookup: PaymentLookup,
-) -> Result<PaymentRecords> {
-    let mut records = PaymentRecords::default();
+) -> Result<SearchResult> {
+    let mut result = SearchResult::default();
     if lookup.ids.is_empty() {
-        return Ok(records);
+        return Ok(result);
     }
     let senders: Vec<_> =
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
@@ -131,7 +163,7 @@ pub(super) async fn read_received_records<B: Backend>(
         service.backend.find_payments(bank, PaymentLookup { keys, ..Default::default() });
     for record in unlisted.await?.by_key.into_values().flatten().filter(is_readable) {
         if directory.get_home_region(record.transfer.debit_account.bank()).is_none() {
-            records.by_id.entry(record.transfer.id).or_default().push(record);
+            result.records.by_id.entry(record.transfer.id).or_default().push(record);
         }
     }
     let read_sender = |sender| {
@@ -142,13 +174,7 @@ pub(super) async fn read_received_records<B: Backend>(
     let mut reads =
         stream::iter(senders).map(read_sender).buffer_unordered(CONCURRENT_SENDER_COUNT);
     while let Some(found) = reads.try_next().await? {
-        records.block_times_ms.extend(found.block_times_ms);
-        for (id, list) in found.by_id {
-            records.by_id.entry(id).or_default().extend(list.into_iter().filter(is_readable));
-        }
-        for (key, list) in found.by_key {
-            records.by_key.entry(key).or_default().extend(list.into_iter().filter(is_readable));
-        }
+        result.add_records(found, is_readable);
     }
-    Ok(records)
+    Ok(result)
 }
