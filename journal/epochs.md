@@ -83,7 +83,7 @@ two commands ran concurrently. Each command that succeeded ended 3 to 9 s after 
 ## Limits
 
 - Member sets still roll back with the log. A region whose keys were all rotated after its last backup cannot be recovered, and a majority
-  of a lost set can run as a second copy.
+  of a lost set can run as a second copy [while it cannot reach the epoch](bugs/bug-317-lost-member-set-paid-again.md).
 - Heads, receipts and clients do not carry the epoch, and a readmission numbers its own.
 - A head of another region is compared by its root only if the selected replica has executed that far. Above its stored commit index, only
   the height is compared, and a difference leads to an alarm after the start.

@@ -136,8 +136,8 @@ impl Promise {
 }
 
 impl Message {
-    /// Returns the reply of a member that cannot vote, because its log is under repair. It tells a
-    /// candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
+    /// Returns the reply of a member that cannot vote, because it repairs or copies its log. It tells
+    /// a candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
     pub fn create_abstention(&self, incarnation: u64, commit_index: u64) -> Option<Self> {
         let Body::VoteRequest { last, .. } = self.body else { return None };
         let (term, recovery_state, body) =

@@ -5,11 +5,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
+use crate::peer_copy::PeerCopy;
+
 pub(crate) struct Participation {
     /// What a suspended replica waits for.
     suspension_reason: Option<Mutex<String>>,
     /// The stored commit index, if the suspension is for a repair of the log.
     pub repair_commit_index: Option<u64>,
+    /// Whether the suspension is for the installation of a snapshot.
+    pub is_installing: bool,
     /// Whether the replica may be about to install a snapshot.
     is_awaiting_offer: AtomicBool,
     /// The replicas whose messages it has ignored. Its own state may name none.
@@ -22,12 +26,13 @@ impl Participation {
     pub fn new(
         suspension_reason: Option<String>,
         repair_commit_index: Option<u64>,
-        is_awaiting_offer: bool,
+        peer_copy: Option<&PeerCopy>,
     ) -> Self {
         Self {
             suspension_reason: suspension_reason.map(Mutex::new),
             repair_commit_index,
-            is_awaiting_offer: is_awaiting_offer.into(),
+            is_installing: matches!(peer_copy, Some(PeerCopy::Install(_))),
+            is_awaiting_offer: matches!(peer_copy, Some(PeerCopy::Probe(_))).into(),
             heard_replicas: Mutex::default(),
             heard_leader: Mutex::default(),
         }

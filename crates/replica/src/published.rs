@@ -38,6 +38,10 @@ pub(crate) struct ConsensusActorStatus {
     pub consensus: Status,
     /// Whether writes wait for [`GatewayStatus::head_verdict`].
     pub is_waiting_for_regions: bool,
+    /// See [`EpochNotice::is_open`](crate::epoch::EpochNotice::is_open).
+    pub is_epoch_open: bool,
+    /// Whether this replica stays out of elections, because another has started a later epoch.
+    pub is_epoch_superseded: bool,
     /// Whether this replica, when it last led, held writes until its clocks were confirmed.
     pub is_waiting_for_time: bool,
     /// Whether the pending member set has waited for longer than a healthy region needs.
@@ -53,6 +57,8 @@ impl ConsensusActorStatus {
         Self {
             consensus,
             is_waiting_for_regions: false,
+            is_epoch_open: false,
+            is_epoch_superseded: false,
             is_waiting_for_time: false,
             is_endorsement_overdue: false,
             joined_commit_index: None,

@@ -147,7 +147,7 @@ impl<P: Ports> Replica<P> {
             participation: Participation::new(
                 suspension_reason,
                 repair_commit_index,
-                matches!(peer_copy, Some(PeerCopy::Probe(_))),
+                peer_copy.as_ref(),
             ),
             recovered_height: log.get_last_index(),
             limiter: Arc::new(Limiter::new(&ledger)),

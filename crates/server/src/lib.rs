@@ -11,6 +11,7 @@ mod backend;
 mod consensus_queue;
 mod directory;
 mod disk_failure;
+mod epoch_probe;
 mod host;
 mod identity;
 mod issuer_log;

@@ -14,7 +14,8 @@ use tokio::sync::watch;
 use zledger_config::{ServerConfig, get_replica_server_name};
 use zledger_replica::{KeyStore, Service};
 use zledger_types::{
-    Endpoints, Genesis, LATEST_HEIGHT, MemberHistory, MemberSet, Membership, RegionId, SigningKey,
+    Endpoints, Genesis, LATEST_HEIGHT, Member, MemberHistory, MemberSet, Membership, RegionId,
+    SigningKey,
 };
 use zledger_wan::{PeerReplica, RegionDirectory, Wan};
 
@@ -115,10 +116,30 @@ impl PeerDirectory {
         if self.is_retired(replica) || (member.is_none() && announced.is_none()) {
             return None;
         }
-        let learned = self.learned.get(&replica).copied();
+        self.select_address(replica, member)
+    }
+
+    /// Returns the addresses of the replicas that can run a later epoch than that of `own_replica`:
+    /// the members, and the removed replicas that were a majority. A removed replica probes none.
+    pub fn list_probe_addresses(&self, own_replica: u8) -> PeerAddresses {
+        let sets = self.recorded_sets.iter().chain(&self.membership.pending);
+        let members = BTreeMap::from_iter(sets.flat_map(|set| &set.members));
+        let is_probed = |replica: u8| {
+            replica != own_replica
+                && !self.is_retired(own_replica)
+                && (!self.is_retired(replica)
+                    || is_in_removed_majority(self.recorded_sets.iter(), replica))
+        };
+        (members.into_iter().filter(|it| is_probed(*it.0)))
+            .filter_map(|(&it, member)| Some((it, self.select_address(it, Some(member))?)))
+            .collect()
+    }
+
+    fn select_address(&self, replica: u8, member: Option<&Member>) -> Option<SocketAddr> {
+        let (announced, learned) = (self.announced.get(&replica), self.learned.get(&replica));
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
         let configured = self.configured.get(usize::from(replica)).copied().flatten();
-        configured.or_else(|| announced.copied().unwrap_or(learned)).or_else(recorded)
+        configured.or_else(|| announced.copied().unwrap_or(learned.copied())).or_else(recorded)
     }
 }
 
@@ -330,7 +351,7 @@ fn build_directory(
 mod tests {
     use zledger_state::rules::derive_successor;
     use zledger_types::encoding::Format;
-    use zledger_types::{EndorsedMemberSet, Member, MemberChange, Region, Signer};
+    use zledger_types::{EndorsedMemberSet, MemberChange, Region, Signer};
 
     use super::*;
 

@@ -28,11 +28,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_http::{HandshakeListener, PendingConnection};
-use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports};
+use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports, Service};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Listing, ProtocolVersion, RegionId};
 
 use crate::authenticator::Authenticator;
+use crate::epoch_probe::{EpochProber, PROBE_ALPN_NAME, answer_probe};
 use crate::members::PeerDirectory;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
@@ -79,7 +80,10 @@ pub async fn read_frame(
     stream.read_exact(frame).await.map(drop)
 }
 
-async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+pub(crate) async fn write_frame(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frame: &[u8],
+) -> io::Result<()> {
     stream.write_u32_le(frame.len() as u32).await?;
     stream.write_all(frame).await
 }
@@ -188,6 +192,7 @@ struct Acceptor {
 pub(crate) struct PeerNetwork {
     dialers: Vec<IdleDialer>,
     acceptor: Acceptor,
+    prober: EpochProber,
 }
 
 impl PeerNetwork {
@@ -204,6 +209,9 @@ impl PeerNetwork {
         // rustls selects the server's first name that the client offers.
         server_tls.alpn_protocols = list_peer_versions().map(format_alpn_name).collect();
         client_tls.alpn_protocols = server_tls.alpn_protocols.clone();
+        server_tls.alpn_protocols.push(PROBE_ALPN_NAME.to_vec());
+        let prober =
+            EpochProber::new(config, region, directory.subscribe(), authenticator.clone())?;
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
@@ -240,14 +248,20 @@ impl PeerNetwork {
             directory,
             budgets,
         };
-        Ok((Self { dialers, acceptor }, queues))
+        Ok((Self { dialers, acceptor, prober }, queues))
     }
 
     /// Spawns the connection tasks on the current runtime.
-    pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
+    pub fn start(
+        self,
+        listener: std::net::TcpListener,
+        ports: &ServerPorts,
+        service: Service<ServerPorts>,
+    ) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         let (mut idle, mut directory) = (self.dialers, self.acceptor.directory.subscribe());
-        tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
+        tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone(), service));
+        tokio::spawn(self.prober.run(ports.clone()));
         start_dialers(&mut idle, &directory.borrow_and_update(), ports);
         let ports = ports.clone();
         tokio::spawn(async move {
@@ -434,15 +448,16 @@ impl Dialer {
 }
 
 impl Acceptor {
-    async fn run(self, listener: TcpListener, ports: ServerPorts) {
+    async fn run(self, listener: TcpListener, ports: ServerPorts, service: Service<ServerPorts>) {
         let mut listener =
             HandshakeListener::new(listener, MAX_PENDING_HANDSHAKES, HANDSHAKE_TIMEOUT);
         loop {
             match listener.accept_connection().await {
                 Ok(pending) => {
                     let (acceptor, ports, address) = (self.clone(), ports.clone(), pending.address);
+                    let service = service.clone();
                     tokio::spawn(async move {
-                        let Err(error) = acceptor.serve(pending, &ports).await;
+                        let Err(error) = acceptor.serve(pending, &ports, &service).await;
                         tracing::debug!(%address, %error, "a connection from a replica ended");
                     });
                 }
@@ -458,14 +473,21 @@ impl Acceptor {
         &self,
         pending: PendingConnection,
         ports: &ServerPorts,
+        service: &Service<ServerPorts>,
     ) -> io::Result<Infallible> {
         configure_socket(&pending.stream)?;
-        let stream = pending.complete_handshake(self.tls.clone()).await?;
-        let (_, certificate) = read_handshake(stream.get_ref().1)?;
+        let mut stream = pending.complete_handshake(self.tls.clone()).await?;
+        let certificate = read_certificate(stream.get_ref().1)?;
         let (region, replica) = match identify_replica(&self.genesis, &certificate) {
             Some((region, replica)) if region == self.region.0 => (self.region, replica),
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
+        if stream.get_ref().1.alpn_protocol() == Some(PROBE_ALPN_NAME) {
+            let answer = answer_probe(&mut stream, &self.authenticator, service.get_epoch_notice());
+            timeout(HANDSHAKE_TIMEOUT, answer).await??;
+            return Err(io::Error::other("the probe is answered"));
+        }
+        read_handshake(stream.get_ref().1)?;
         let check_not_retired = || self.directory.borrow().check_not_retired(replica);
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
@@ -546,9 +568,12 @@ fn read_handshake(
     let version = list_peer_versions()
         .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)))
         .ok_or_else(|| io::Error::other("the peer selected no protocol version"))?;
+    Ok((version, read_certificate(state)?))
+}
+
+pub(crate) fn read_certificate(state: &rustls::CommonState) -> io::Result<CertificateDer<'static>> {
     let certificate = state.peer_certificates().and_then(<[_]>::first).cloned();
-    let certificate = certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))?;
-    Ok((version, certificate))
+    certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))
 }
 
 /// Iterates over the versions that a handshake can select, from the highest.

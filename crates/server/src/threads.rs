@@ -23,7 +23,7 @@ pub(crate) type Failure = (Recovery, anyhow::Error);
 
 /// Starts the threads, and returns the service in front of them and their failures.
 pub(crate) fn start_actors(
-    replica: Replica<ServerPorts>,
+    mut replica: Replica<ServerPorts>,
     receivers: Receivers,
     peer_network: PeerNetwork,
     peer_listener: TcpListener,
@@ -44,9 +44,11 @@ pub(crate) fn start_actors(
     spawner.spawn_actor("calls", Bulk, replica.calls, receivers.calls)?;
     spawner.spawn_actor("maintenance", Background, replica.maintenance, receivers.snapshots)?;
     spawner.spawn_actor("host-record", Bulk, replica.host_record, mpsc::unbounded_channel().1)?;
+    replica.consensus_actor.require_epoch_probe();
+    let service = replica.service.clone();
     spawner.spawn_thread("node", Foreground, move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            peer_network.start(peer_listener, ports)?;
+            peer_network.start(peer_listener, ports, service)?;
             // Tokio calls `epoll_wait` each time that another task wakes the future of `block_on`,
             // but not when it wakes a task. See `journal/leader-cost.md`.
             let task = tokio::spawn(run_consensus_actor(

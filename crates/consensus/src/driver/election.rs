@@ -44,6 +44,8 @@ pub(super) struct Election {
     /// The incarnations of release 0.3 that an operator has attested. They claim to be recovered,
     /// and only a candidate of that release would mark its election as unproven.
     excluded_voters: BTreeMap<u8, u64>,
+    /// See [`Consensus::set_elections_suspended`].
+    is_suspended: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +80,7 @@ impl Election {
             consents: Vec::new(),
             ballot: None,
             excluded_voters: BTreeMap::new(),
+            is_suspended: false,
         }
     }
 
@@ -119,6 +122,21 @@ impl Election {
 }
 
 impl<L: LogSource> Consensus<L> {
+    /// While `is_suspended`, this member neither campaigns nor votes. It still follows a leader.
+    pub fn set_elections_suspended(&mut self, is_suspended: bool) {
+        if std::mem::replace(&mut self.election.is_suspended, is_suspended) == is_suspended {
+            return;
+        }
+        if is_suspended {
+            self.withdraw_candidacy();
+            if self.raft.state != StateRole::Follower {
+                self.step_down();
+            }
+        } else if self.is_only_voter() && !self.is_sealed() {
+            self.start_campaign();
+        }
+    }
+
     /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
     pub(super) fn tick_election(&mut self) {
         // The timeouts start once this member's vote is durable.
@@ -214,7 +232,8 @@ impl<L: LogSource> Consensus<L> {
         if !self.rejoin.is_recovered() && recorded.is_some_and(|it| last.index < it.min_index) {
             return;
         }
-        if self.find_missing_entry(last.into()).is_some()
+        if self.election.is_suspended
+            || self.find_missing_entry(last.into()).is_some()
             || self.rejoin.is_awaiting_creation(self.raft.term)
         {
             return;
@@ -336,7 +355,8 @@ impl<L: LogSource> Consensus<L> {
     }
 
     fn is_voter(&self) -> bool {
-        self.active_configuration.get_voters().contains(self.config.member)
+        !self.election.is_suspended
+            && self.active_configuration.get_voters().contains(self.config.member)
             && self.is_counted(self.rejoin.get_recovery_state())
             && !self.rejoin.is_awaiting_creation(self.raft.term)
     }

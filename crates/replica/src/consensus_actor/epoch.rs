@@ -15,7 +15,7 @@ use zledger_types::{
 
 use super::{ConsensusActor, ConsensusActorMessage};
 use crate::Ports;
-use crate::epoch::{EpochRecord, RecoveryStep};
+use crate::epoch::{EpochNotice, EpochRecord, RecoveryStep};
 use crate::health::create_quarantine_error;
 
 const NOTICE_INTERVAL_US: u64 = 500_000;
@@ -23,6 +23,7 @@ const NOTICE_INTERVAL_US: u64 = 500_000;
 /// limit, an API credential alone could make every later recovery impossible.
 const MAX_SEAL_DISTANCE: u64 = 256;
 
+#[derive(Default)]
 pub(super) struct EpochState {
     /// The id of the last epoch that this replica has started or joined, or 0.
     started_id: u64,
@@ -36,20 +37,15 @@ pub(super) struct EpochState {
     /// The highest epoch number for which this process may be sealed, from its first seal on.
     max_seal_number: Option<u64>,
     next_notice_us: u64,
+    /// Whether a probe has found a later epoch, whose first block was not committed yet.
+    is_superseded: bool,
 }
 
 impl EpochState {
     /// `executed_term` is that of a snapshot, whose signing point follows its epoch's first block.
     pub fn new(started_id: u64, executed_term: u64) -> Self {
         let is_open = executed_term >= started_id;
-        Self {
-            started_id,
-            last_term: executed_term,
-            is_open,
-            sealed_id: None,
-            max_seal_number: None,
-            next_notice_us: 0,
-        }
+        Self { started_id, last_term: executed_term, is_open, ..Self::default() }
     }
 
     /// Takes each committed entry, in order. Returns whether it is the first of the epoch.
@@ -61,6 +57,42 @@ impl EpochState {
 }
 
 impl ConsensusActor {
+    /// Keeps this replica out of elections until its first [`EpochProbe`](super::ConsensusInput),
+    /// if its members have changed. A recovery may have given up that change, and a majority of
+    /// the lost set shares no voter with the majority that the recovery has sealed.
+    pub fn require_epoch_probe(&mut self) {
+        self.consensus.set_elections_suspended(self.consensus.get_configuration().number > 0);
+    }
+
+    pub(super) fn handle_epoch_probe(&mut self, notices: Vec<EpochNotice>) -> io::Result<()> {
+        for EpochNotice { record, is_open } in notices {
+            self.epoch_state.is_superseded |= self.is_later_epoch(&record);
+            if is_open {
+                self.join_epoch(record)?;
+            }
+        }
+        self.update_election_suspension();
+        Ok(())
+    }
+
+    fn update_election_suspension(&mut self) {
+        let is_superseded = self.epoch_state.is_superseded;
+        self.consensus.set_elections_suspended(is_superseded);
+        self.context.consensus_actor.update(|it| it.is_epoch_superseded = is_superseded);
+    }
+
+    /// Returns whether this replica must leave its epoch for that of `record`.
+    fn is_later_epoch(&self, record: &EpochRecord) -> bool {
+        let (health, log) = (&self.context.health, self.consensus.get_log_report());
+        let creation_times =
+            record.creation_time_ms.zip(self.context.cluster_id.find_creation_time());
+        // A recovery that found no trace of an earlier one can have the same or a lower number.
+        !has_epoch_boundary(record.start.id, log.epoch.id.max(log.term))
+            && health.get_epoch_record().is_none_or(|own| own.time_ms < record.time_ms)
+            && (1..=MAX_EPOCH_NUMBER).contains(&record.get_number())
+            && creation_times.is_none_or(|(other, own)| other == own)
+    }
+
     /// The inner error is a refusal, which has changed nothing.
     pub(super) fn run_recovery_step(
         &mut self,
@@ -104,6 +136,7 @@ impl ConsensusActor {
                 let EpochState { last_term, max_seal_number, .. } = self.epoch_state;
                 self.epoch_state =
                     EpochState { max_seal_number, ..EpochState::new(start.id, last_term) };
+                self.update_election_suspension();
                 self.disk.has_stored_proof = false;
                 context.participation.end_offer_wait();
             }
@@ -196,14 +229,7 @@ impl ConsensusActor {
     pub(super) fn join_epoch(&mut self, record: EpochRecord) -> io::Result<()> {
         let (health, log) = (&self.context.health, self.consensus.get_log_report());
         let (start, number) = (record.start, record.get_number());
-        let creation_times =
-            record.creation_time_ms.zip(self.context.cluster_id.find_creation_time());
-        // A recovery that found no trace of an earlier one can have the same or a lower number.
-        let is_later = !has_epoch_boundary(start.id, log.epoch.id.max(log.term))
-            && health.get_epoch_record().is_none_or(|own| own.time_ms < record.time_ms);
-        if !is_later
-            || !(1..=MAX_EPOCH_NUMBER).contains(&number)
-            || creation_times.is_some_and(|(other, own)| other != own)
+        if !self.is_later_epoch(&record)
             || health.get_identity().quarantine.is_some()
             || health.is_identity_unreadable()
         {

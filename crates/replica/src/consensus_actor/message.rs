@@ -16,7 +16,7 @@ use super::leadership_transfer::ReplicaHealth;
 use super::pending::SubmitReply;
 use super::prefetch::PrefetchMessage;
 use super::{Delivery, MembershipInput};
-use crate::epoch::{EpochRecord, RecoveryStep};
+use crate::epoch::{EpochNotice, EpochRecord, RecoveryStep};
 use crate::executor::Query;
 use crate::message::find_entry_version;
 
@@ -33,6 +33,9 @@ pub enum ConsensusInput {
     PeerOutdated(u8, bool),
     /// Whether the replica's port accepts connections, which it does from the start of its process.
     PeerListening(u8, bool),
+    /// The answers of the present and former members that the driver could reach. See
+    /// [`ConsensusActor::require_epoch_probe`](super::ConsensusActor::require_epoch_probe).
+    EpochProbe(Vec<EpochNotice>),
     /// The write batches up to this number are durable.
     Persisted(u64),
     /// Entries that consensus waits for were read from the disk.

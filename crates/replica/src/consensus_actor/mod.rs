@@ -211,6 +211,15 @@ impl ConsensusActor {
         }
     }
 
+    /// Returns the index that the log of `candidate` must reach, if this suspended replica lets it be
+    /// elected. An installing replica is behind, and a gap that `candidate` cannot fill needs a leader.
+    fn find_abstention_index(&self, candidate: u8) -> Option<u64> {
+        let participation = &self.context.participation;
+        let lacks_gap = self.context.call_actor.get().peers_lacking_gap.contains(&candidate);
+        let repair_index = participation.repair_commit_index.filter(|_| lacks_gap);
+        participation.is_installing.then_some(0).or(repair_index)
+    }
+
     fn send_response(&mut self, ((replica, submission_id), response): Answer, ports: &impl Ports) {
         self.send_message(replica, ConsensusActorMessage::Answer(submission_id, response), ports);
     }
@@ -257,6 +266,7 @@ impl ConsensusActor {
         let is_same_epoch = self.epoch == (status.term, status.leader);
         self.context.consensus_actor.update(|published| {
             published.consensus = status;
+            published.is_epoch_open = self.epoch_state.is_open;
             if status.leader.is_some() && status.rejoin_wait.is_none() {
                 published.joined_commit_index.get_or_insert(status.commit_index);
             }
@@ -336,6 +346,7 @@ impl Actor for ConsensusActor {
             ConsensusInput::Message(_, ConsensusActorMessage::Epoch(record)) => {
                 self.join_epoch(*record)?;
             }
+            ConsensusInput::EpochProbe(notices) => self.handle_epoch_probe(notices)?,
             ConsensusInput::Message(from, message)
                 if self.context.participation.is_ignoring_peers() =>
             {
@@ -347,12 +358,10 @@ impl Actor for ConsensusActor {
                     _ => false,
                 };
                 self.context.participation.record_ignored_message(from, is_from_leader);
-                // A gap that the candidate cannot fill needs a leader, whose election would
-                // otherwise wait for this voter.
+                // An election without a proven quorum would otherwise wait for this voter.
                 if let ConsensusActorMessage::Consensus(message)
                 | ConsensusActorMessage::ClusterConsensus(_, message) = message
-                    && self.context.call_actor.get().peers_lacking_gap.contains(&from)
-                    && let Some(index) = self.context.participation.repair_commit_index
+                    && let Some(index) = self.find_abstention_index(from)
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {
                     let cluster_id = &self.context.cluster_id;

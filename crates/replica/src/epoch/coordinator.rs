@@ -251,6 +251,11 @@ async fn plan_recovery(
         let is_absent = options.absent_replicas.contains(&replica);
         match reports.get(&replica).filter(|report| report.suspension.is_none()) {
             None if is_absent => {}
+            None if reports.contains_key(&replica) => problems.push(format!(
+                "{}. Repeat the command when that has ended, or pass --without {replica} if the \
+                 others are a majority",
+                describe_absence(replica, reports, errors)
+            )),
             None => problems.push(format!(
                 "{}. Start it, or pass --without {replica} once it is certain to stay out",
                 describe_absence(replica, reports, errors)

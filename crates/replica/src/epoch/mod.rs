@@ -33,7 +33,7 @@ pub const MAX_STEP_BYTES: usize = 512 << 10;
 const FILE_NAMES: [&str; 2] = ["epoch", "epoch.copy"];
 
 /// How an epoch starts. All of its replicas have the same record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRecord {
     /// The epoch's id and base.
     pub start: EpochStart,
@@ -123,6 +123,15 @@ fn validate_statement(statement: &str) -> Result<(), String> {
     is_valid.then_some(()).ok_or_else(|| {
         format!("the statement must not be blank or exceed {MAX_STATEMENT_BYTES} bytes")
     })
+}
+
+/// What a replica tells another of the epoch that it has started.
+#[derive(Clone, Debug)]
+pub struct EpochNotice {
+    /// The epoch's record, without its requests.
+    pub record: EpochRecord,
+    /// Whether the epoch's first block is committed. Only then may another replica join it.
+    pub is_open: bool,
 }
 
 /// A request to one replica, whose reply is its [`ReplicaReport`] after the step.

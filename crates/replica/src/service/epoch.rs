@@ -10,7 +10,7 @@ use zledger_types::{CredentialId, Hash, MemberSet, TreeHead};
 
 use super::Service;
 use crate::commit_record::load_commit_index;
-use crate::epoch::{RecoveryStep, ReplicaReport};
+use crate::epoch::{EpochNotice, EpochRecord, RecoveryStep, ReplicaReport};
 use crate::restore::{find_first_block_time, has_partial_rebuild};
 use crate::{ConsensusInput, Ports};
 
@@ -107,6 +107,17 @@ impl<P: Ports> Service<P> {
             has_partial_rebuild,
             terms,
             are_trees_contained,
+        })
+    }
+
+    /// Returns the answer to another replica's probe, unless this one is in epoch 0 or quarantined.
+    pub fn get_epoch_notice(&self) -> Option<EpochNotice> {
+        let health = &self.context.health;
+        let record =
+            health.get_epoch_record().filter(|_| health.get_identity().quarantine.is_none())?;
+        Some(EpochNotice {
+            record: EpochRecord { requests: Vec::new(), ..(*record).clone() },
+            is_open: self.context.consensus_actor.get().is_epoch_open,
         })
     }
 

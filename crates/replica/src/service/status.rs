@@ -145,6 +145,13 @@ impl<P: Ports> Service<P> {
         }
         let consensus = self.context.consensus_actor.get().consensus;
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        if consensus.leader.is_none() && self.context.consensus_actor.get().is_epoch_superseded {
+            return Some(
+                "the first block of a later epoch; if its recovery was interrupted, repeat \
+                 `zledger region recover` (docs/operators/recovery.md)"
+                    .to_owned(),
+            );
+        }
         if consensus.leader.is_none()
             && let Some(cause) = self.context.peer_versions.describe_outdated_replicas()
         {

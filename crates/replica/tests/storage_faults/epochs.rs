@@ -31,7 +31,7 @@ impl RecoveryTransport for Services {
     }
 }
 
-fn run_recovery(
+pub fn run_recovery(
     region: &mut Region,
     accepted_loss_height: Option<u64>,
     unstarted: &[u8],

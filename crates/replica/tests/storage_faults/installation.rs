@@ -304,3 +304,30 @@ fn replica_executes_the_log_if_the_leader_never_answers() {
     region.wait_until("it is ready", |region| region.is_ready(index));
     region.check_responses(index);
 }
+
+#[test]
+fn region_resumes_after_a_power_loss_while_a_replica_installs() {
+    let (mut region, index) = create_region(5);
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    region.wait_until("it installs", |region| is_installing(region, index, ""));
+    region.machines[index].is_maintenance_stalled = true;
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    region.start_all();
+    region.send_transfers(4);
+    assert!(is_installing(&region, index, ""));
+    region.machines[index].is_maintenance_stalled = false;
+    region.check_history();
+}
+
+#[test]
+fn recovery_that_needs_an_installing_replica_says_to_wait() {
+    let (mut region, index) = create_region(3);
+    region.format(index, DiskOrigin::Replaced);
+    region.start(index);
+    region.wait_until("it installs", |region| is_installing(region, index, ""));
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    [index, (index + 1) % 3].into_iter().for_each(|index| region.start(index));
+    let refusal = crate::epochs::require_refusal(&mut region);
+    assert!(refusal.contains("Repeat the command when that has ended"), "{refusal}");
+}

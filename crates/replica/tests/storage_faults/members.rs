@@ -23,7 +23,7 @@ fn build_removal(replica: usize) -> Vec<Request> {
     build_command(2, AdminAction::ChangeMembers(MemberChange::Remove(replica as u8)))
 }
 
-fn count_voters(region: &Region, index: usize) -> usize {
+pub fn count_voters(region: &Region, index: usize) -> usize {
     region.get_service(index).get_membership().get_current().list_voters().count()
 }
 

@@ -257,9 +257,21 @@ impl Region {
             recorded_set: None,
             incarnation: self.start_count << 32,
         };
-        machine.replica = Some(Replica::open(config, machine.ports.clone())?);
-        machine.recovery = None;
+        let mut replica = Replica::open(config, machine.ports.clone())?;
+        replica.consensus_actor.require_epoch_probe();
+        (machine.replica, machine.recovery) = (Some(replica), None);
+        let peers = self.list_indexes().filter(|&it| it != index && self.is_reachable(index, it));
+        let notices = peers.filter_map(|peer| self.get_service(peer).get_epoch_notice()).collect();
+        self.machines[index].ports.send(ConsensusInput::EpochProbe(notices));
         Ok(())
+    }
+
+    fn is_reachable(&self, sender: usize, recipient: usize) -> bool {
+        let [from, to] = [sender, recipient].map(|index| &self.machines[index]);
+        to.replica.is_some()
+            && !to.is_isolated
+            && !from.is_isolated
+            && !from.unreachable_peers.contains(&recipient)
     }
 
     pub fn start(&mut self, index: usize) {
@@ -474,14 +486,10 @@ impl Region {
     }
 
     fn run_replica(&mut self, index: usize) -> io::Result<()> {
-        let is_isolated = self.machines[index].is_isolated;
-        let reachable = Vec::from_iter(self.machines.iter().enumerate().map(|(peer, machine)| {
-            let is_reachable = machine.replica.is_some()
-                && !machine.is_isolated
-                && !is_isolated
-                && !self.machines[index].unreachable_peers.contains(&peer);
-            is_reachable.then(|| machine.ports.clone())
-        }));
+        let reachable =
+            Vec::from_iter(self.list_indexes().map(|peer| {
+                self.is_reachable(index, peer).then(|| self.machines[peer].ports.clone())
+            }));
         let Machine {
             replica: Some(replica),
             ports,

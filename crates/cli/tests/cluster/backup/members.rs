@@ -74,6 +74,27 @@ async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_i
     cluster.open_account("sg:1:1", 1).await;
 }
 
+/// The added replica refuses the restored one's connections, and is unknown to its log.
+#[tokio::test]
+async fn lost_member_set_that_has_removed_the_restored_replica_accepts_no_write() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("the added replica has blocks after the backup", async || {
+        cluster.get_newest_status("sg").await.height > height
+    })
+    .await;
+    cluster.kill_replicas(&replicas[1..]).await;
+    restore_replicas(&cluster, "backup", &replicas[..1]).await;
+    recover_with_loss(&cluster, "sg", "--cluster edited.json --without 1").await;
+    cluster.controller.restart(&replicas[1]).await.unwrap();
+    wait_until("the added replica is quarantined", async || {
+        let status = cluster.get_replica_status(&replicas[1]).await;
+        assert!(status.as_ref().is_none_or(|it| it.leader.is_none()), "a lost member leads");
+        status.is_some_and(|it| it.storage.quarantine.is_some())
+    })
+    .await;
+}
+
 /// A stated limit: no input then differs from that of a region whose members never changed.
 #[tokio::test]
 #[should_panic(expected = "a running region was recovered")]
