@@ -35,12 +35,17 @@ class ReadBalancer:
         # For each replica, when to probe it, or `None` while it gets reads.
         self._probe_times: list[float | None] = [0.0] * len(region.urls)
 
+    def reserve_preferred_read(self) -> bool:
+        """Return whether the preferred replica's rate allows another read, and count that read."""
+        now = time.monotonic()
+        if self._refill_time >= now + PREFERRED_BURST_SECONDS:
+            return False
+        self._refill_time = max(self._refill_time, now) + PREFERRED_INTERVAL_SECONDS
+        return True
+
     def select_follower(self, http: httpx.Client) -> int | None:
-        """Return a follower's index, or `None` for the preferred replica."""
+        """Return the index of the next follower that gets reads, if there is one."""
         now, replica_count = time.monotonic(), len(self._probe_times)
-        if self._refill_time < now + PREFERRED_BURST_SECONDS:
-            self._refill_time = max(self._refill_time, now) + PREFERRED_INTERVAL_SECONDS
-            return None
         for offset in range(1, replica_count + 1):
             index = (self._last_index + offset) % replica_count
             if index in (self._region.preferred_index, self._region.leader_index):

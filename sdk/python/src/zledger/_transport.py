@@ -57,6 +57,8 @@ class Call:
     """Whether an earlier request with the same write may have taken effect."""
     follower_timeout: float | None = None
     """If set, a follower may get this read first, for these seconds beyond the latency."""
+    prefers_follower: bool = False
+    """Whether a follower gets it first at any rate of reads."""
 
 
 class Transport:
@@ -96,13 +98,17 @@ class _Attempts:
         self._may_have_applied = call.may_have_applied
         self._failure_count = 0
         self._refusal_seconds: float | None = None
-        self._timed_out_indexes: set[int] = set()
+        self._abort_target_indexes: set[int] = set()
         self._last_failure = "no attempt was made"
 
     def read_from_follower(self, balancer: ReadBalancer) -> bytes | None:
         """Make at most one attempt at a follower. Return `None` if the call must continue."""
         follower_timeout = self._call.follower_timeout
-        if follower_timeout is None or (index := balancer.select_follower(self._http)) is None:
+        if follower_timeout is None:
+            return None
+        if not self._call.prefers_follower and balancer.reserve_preferred_read():
+            return None
+        if (index := balancer.select_follower(self._http)) is None:
             return None
         silence_seconds = min(
             follower_timeout + 2 * self._region.get_min_latency(),
@@ -146,13 +152,13 @@ class _Attempts:
             with watch_sockets(self._create_watcher(index)):
                 response, body = self._send_request(url, self._silence_seconds)
         except httpx.TransportError as error:
+            self._region.report_unreachable(index)
             if isinstance(error, httpx.TimeoutException):
-                self._timed_out_indexes.add(index)
                 upload_seconds = len(self._call.body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
                 self._silence_seconds = 2 * self._silence_seconds + upload_seconds
             return self._record_failure(index, repr(error), may_have_applied=self._is_sent)
         if not response.is_server_error:
-            self._region.report_leader(response.headers.get(LEADER_HEADER))
+            self._region.report_reply(self._http, index, response.headers.get(LEADER_HEADER))
         if response.status_code == HTTPStatus.OK:
             self._region.report_success(time.monotonic() - attempt_time)
             return body
@@ -170,15 +176,16 @@ class _Attempts:
         """Return a callback that ends an attempt at `index` once another replica leads."""
 
         def check_leader(blocked_seconds: float) -> None:
-            leader_index = self._region.find_other_leader(
+            target_index = self._region.find_other_target(
                 self._http,
                 index,
                 blocked_seconds - self._call.wait_seconds,
                 self._get_remaining_seconds(),
             )
-            # A leader that has timed out in this call may be unreachable from this client.
-            if leader_index is not None and leader_index not in self._timed_out_indexes:
-                raise ConnectionAbortedError(f"silent while replica {leader_index} leads")
+            # Each target ends one attempt at most, so that the call finishes if that target fails.
+            if target_index is not None and target_index not in self._abort_target_indexes:
+                self._abort_target_indexes.add(target_index)
+                raise ConnectionAbortedError(f"silent while replica {target_index} replies")
 
         is_small = len(self._call.body or b"") <= MAX_SMALL_BODY_BYTES
         return check_leader if is_small or self._region.leader_index == index else None
