@@ -21,7 +21,7 @@ crate depends on the client. The client therefore compares the decoded event wit
 and shares `Receipt::verify` with the auditor. An administration command is compared by its id only.
 
 A retired key verifies until the client has the set that retires it, so both clients read the member
-sets with their first receipt and once a minute. That read may fail without failing the write: a
+sets with their first receipt, and again for a receipt once they are 2 s old ([bug 334](bugs/bug-334-receipt-of-retired-key.md)). That read may fail without failing the write: a
 region that loses its quorum just after a commit would otherwise turn a verified outcome into an
 unknown one. The benchmark opts out, because it verifies samples off the measured path.
 

@@ -24,7 +24,7 @@ use crate::{
     receipts::Verifier,
     region::{ConnectionClass, Region},
     retry::{Call, RetryPolicy},
-    spreading::execute_spread_read,
+    spreading::{Spreading, execute_spread_read},
 };
 
 /// A client for one credential. Clones are cheap, and share connections and `min_checkpoint`.
@@ -230,13 +230,16 @@ impl Client {
         &self,
         region: &str,
         call: Call,
+        spreading: Spreading,
         hedge_delay: Duration,
     ) -> Result<Reply, Error> {
         if !(self.spreads_reads && self.policy.retries_enabled) {
             return self.send_call(region, call).await;
         }
         let region = self.get_region(region)?;
-        decode_reply(&call, &execute_spread_read(&call, region, self.policy, hedge_delay).await?)
+        let body =
+            execute_spread_read(&call, region, self.policy, (spreading, hedge_delay)).await?;
+        decode_reply(&call, &body)
     }
 
     /// Like [`Self::send_call`], for a `call` that sends the transfer `id`.

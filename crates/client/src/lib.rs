@@ -62,5 +62,6 @@ pub use http::Method;
 pub use listings::{ListQuery, SupplyKind};
 pub use operations::Origin;
 pub use pager::Pager;
+pub use receipts::MAX_MEMBER_SET_AGE;
 pub use reconciliation::FlowQuery;
 pub use zledger_api as api;

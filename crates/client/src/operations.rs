@@ -15,7 +15,7 @@ use crate::replies::{
     accept_reply, check_account_read, check_field, check_lookup, check_option, check_transfer_key,
     create_unverified_write_error,
 };
-use crate::spreading::{PROOF_HEDGE_DELAY, READ_HEDGE_DELAY};
+use crate::spreading::{PROOF_HEDGE_DELAY, READ_HEDGE_DELAY, Spreading};
 use crate::{
     Client, Error, client::parse_path, receipts::Sent, region::ConnectionClass, retry::Call,
 };
@@ -272,7 +272,8 @@ impl Client {
         let origin = origin.into();
         let path = append_query(format!("/v1/transfers/{id}"), origin.list_parameters());
         let call = Call::build_read(parse_path(path)?);
-        let transfer = self.send_spread_read(region, call, READ_HEDGE_DELAY).await?;
+        let transfer =
+            self.send_spread_read(region, call, Spreading::Excess, READ_HEDGE_DELAY).await?;
         let transfer = accept_reply(transfer, |transfer: &Transfer| {
             check_transfer_key((transfer.id, &transfer.debit_account), id, origin)
         })?;
@@ -290,7 +291,7 @@ impl Client {
         let origin = origin.into();
         let call = build_lookup("/v1/transfers/lookup", ids, origin);
         let reply: LookupReply<Transfer> = if ids.len() <= MAX_SPREAD_LOOKUP_IDS {
-            self.send_spread_read(region, call, READ_HEDGE_DELAY).await?
+            self.send_spread_read(region, call, Spreading::Excess, READ_HEDGE_DELAY).await?
         } else {
             self.send_call(region, call).await?
         };
@@ -318,7 +319,8 @@ impl Client {
         ];
         let path = append_query(format!("/v1/transfers/{id}/proof"), parameters);
         let call = Call::build_read(parse_path(path)?);
-        let proof = self.send_spread_read(region, call, PROOF_HEDGE_DELAY).await?;
+        let proof =
+            self.send_spread_read(region, call, Spreading::Excess, PROOF_HEDGE_DELAY).await?;
         accept_reply(proof, |proof: &Proof| {
             check_transfer_key((proof.transfer.id, &proof.transfer.debit_account), id, origin)?;
             check_option("checkpoint", proof.checkpoint, checkpoint)

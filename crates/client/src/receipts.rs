@@ -16,10 +16,11 @@ use zledger_types::{
     Outcome, Receipt, ReceiptError, RegionId, Request, SupplyChange, encoding::Format,
 };
 
-use crate::{Client, replies::Check};
+use crate::{Client, Error, replies::Check};
 
-/// A retired key verifies until the client has the member set that retires it.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// A receipt is verified against member sets of at most this age. So no client accepts a key's
+/// signature once this time has passed since its retirement.
+pub const MAX_MEMBER_SET_AGE: Duration = Duration::from_secs(2);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The request that a receipt must contain.
@@ -91,7 +92,8 @@ impl Verifier {
         self.refresh_member_sets(client, region).await;
         let mut result = self.verify_signatures(region, &receipts);
         if let Err(ReceiptError::Signature(_)) = result {
-            self.fetch_member_sets(&client.with_retries(true), region).await?;
+            let reply = client.with_retries(true).get_member_sets(name).await;
+            self.add_member_sets(region, reply)?;
             result = self.verify_signatures(region, &receipts);
         }
         result.map_err(|error| format!("a receipt is invalid: {error}"))?;
@@ -116,18 +118,26 @@ impl Verifier {
         Ok(())
     }
 
+    /// Asks a follower if possible, because a host that signs with a retired key can hide that.
     async fn refresh_member_sets(&self, client: &Client, region: RegionId) {
+        let reply_time = Instant::now();
         let mut refresh_time = self.refresh_times[region.index()].lock().await;
-        if refresh_time.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
-            let client = client.with_timeout(client.get_timeout().min(REFRESH_TIMEOUT));
-            // A region that has just lost its quorum must not make a recorded outcome unknown.
-            _ = self.fetch_member_sets(&client, region).await;
-            *refresh_time = Some(Instant::now());
+        if refresh_time.is_some_and(|time| reply_time < time + MAX_MEMBER_SET_AGE) {
+            return;
         }
+        let (name, start_time) = (self.genesis.get_region_name(region), Instant::now());
+        let client = client.with_timeout(client.get_timeout().min(REFRESH_TIMEOUT));
+        let reply = match *refresh_time {
+            // A client that makes only one call opens only one connection.
+            None => client.get_member_sets(name).await,
+            Some(_) => client.get_member_sets_from_follower(name).await,
+        };
+        // A region that has just lost its quorum must not make a recorded outcome unknown.
+        _ = self.add_member_sets(region, reply);
+        *refresh_time = Some(start_time);
     }
 
-    async fn fetch_member_sets(&self, client: &Client, region: RegionId) -> Check {
-        let reply = client.get_member_sets(self.genesis.get_region_name(region)).await;
+    fn add_member_sets(&self, region: RegionId, reply: Result<api::MemberSets, Error>) -> Check {
         let reply = reply.map_err(|error| format!("cannot read the member sets: {error}"))?;
         let sets = reply.sets.iter().map(|text| decode_base64(text).map(Arc::new));
         let mut sets: Vec<Arc<EndorsedMemberSet>> = sets.collect::<Result<_, _>>()?;

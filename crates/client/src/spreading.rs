@@ -34,6 +34,15 @@ pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A proof can need a round trip to another region.
 pub(crate) const PROOF_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
+/// Which of a client's reads go to followers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Spreading {
+    /// Those above the preferred replica's rate.
+    Excess,
+    /// All, unless no follower is admitted.
+    All,
+}
+
 /// Selects the replica for each read of one region.
 pub(crate) struct ReadBalancer {
     /// The time at which the preferred replica's burst is available in full again.
@@ -60,12 +69,22 @@ impl ReadBalancer {
         &mut self,
         now: Instant,
         is_follower: impl Fn(usize) -> bool,
-        mut start_probe: impl FnMut(usize),
+        start_probe: impl FnMut(usize),
     ) -> Option<usize> {
         if self.refill_time < now + PREFERRED_BURST {
             self.refill_time = self.refill_time.max(now) + PREFERRED_INTERVAL;
             return None;
         }
+        self.select_next_follower(now, is_follower, start_probe)
+    }
+
+    /// Like [`Self::select_follower`], whatever the preferred replica's rate.
+    fn select_next_follower(
+        &mut self,
+        now: Instant,
+        is_follower: impl Fn(usize) -> bool,
+        mut start_probe: impl FnMut(usize),
+    ) -> Option<usize> {
         let indexes = (self.last_index + 1..self.probe_times.len()).chain(0..=self.last_index);
         for index in indexes.filter(|&index| is_follower(index)) {
             match self.probe_times[index] {
@@ -93,13 +112,19 @@ pub(crate) async fn execute_spread_read(
     call: &Call,
     region: &Arc<Region>,
     policy: RetryPolicy,
-    hedge_delay: Duration,
+    (spreading, hedge_delay): (Spreading, Duration),
 ) -> Result<Bytes, Error> {
     let start_time = Instant::now();
     let is_follower =
         |index| !region.is_preferred(index) && region.get_leader_index() != Some(index);
     let start_probe = |index| drop(tokio::spawn(probe_follower(region.clone(), index)));
-    let index = region.read_balancer.lock().select_follower(start_time, is_follower, start_probe);
+    let index = {
+        let mut balancer = region.read_balancer.lock();
+        match spreading {
+            Spreading::Excess => balancer.select_follower(start_time, is_follower, start_probe),
+            Spreading::All => balancer.select_next_follower(start_time, is_follower, start_probe),
+        }
+    };
     let Some(index) = index else { return call.execute(region, policy).await };
 
     let hedge_delay = (hedge_delay + 2 * region.leader_probe.get_min_latency())

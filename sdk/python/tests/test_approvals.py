@@ -48,7 +48,7 @@ def test_supply_above_the_threshold_needs_an_approval(
         (approver.approve_redemption, sender.redeem_money, "200"),
     ]:
         assert send(build_request(amount)).reason == "approval_required"
-        assert approve(build_request(amount), uuid4()).status is Status.SETTLED
+        assert approve(build_request(amount), str(uuid4())).status is Status.SETTLED
         assert CURRENCY in [
             content.currency
             for approval in sender.get_approvals("sg").open

@@ -53,3 +53,18 @@ def test_unsent_holds_are_cancelled_with_receipts(cluster: LocalCluster, tmp_pat
         check_proven_statuses(report, format_cancellation(sent.id, single.id), events)
     assert bank.send_transfer(single).reason == "cancelled"
     run_zledger("audit", "verify-receipt", tmp_path / "receipts", "--trust-root", trust_root_path)
+
+
+def test_ids_may_be_text_in_any_spelling(cluster: LocalCluster) -> None:
+    bank, operator = cluster.create_client("bank-1"), cluster.create_client("operator")
+    payer, payee = cluster.open_account("sg", 1, "100"), cluster.open_account("fra", 4)
+    wait_until("the link works", lambda: get_link_mode(cluster) == "connected")
+    with cluster.inject_fault("cut", "heal"):
+        wait_until("the link is autonomous", lambda: get_link_mode(cluster) == "autonomous")
+        held = bank.send_transfer(build_transfer(payer, payee, "10"))
+        for text in (held.id, held.id.upper(), held.id.replace("-", "")):
+            assert bank.cancel_transfer("sg", text).status is Status.REFUNDED
+            assert bank.get_transfer("sg", text).status is Status.REFUNDED
+    assert operator.resume_bank("sg", 2, str(uuid4()).upper()).status is Status.SETTLED
+    with pytest.raises(ValueError, match="not a UUID"):
+        bank.cancel_transfer("sg", "../accounts")

@@ -11,6 +11,7 @@ import pytest
 from local_cluster import LocalCluster, build_transfer, run_zledger, wait_until
 
 from zledger import Client, Config, Outcome, OutcomeUnknownError, Status, UnavailableError
+from zledger._transport import Call, Transport
 
 
 def test_no_request_fails_while_leaders_are_killed_and_paused(
@@ -158,3 +159,23 @@ def test_paused_leader_is_left_without_any_timeout(
     with cluster.inject_fault("pause", "resume", "sg", leader):
         assert bank.send_transfer(build_transfer(payer, payee, "1")).status is Status.SETTLED
     assert bank.get_account(payee).available == 1
+
+
+def test_member_sets_are_read_again_once_a_rotation_has_returned(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The client reads the member sets for its next receipt, although it knows that one's key."""
+    bank, account = cluster.create_client("bank-3"), cluster.open_account("fra", 3)
+    follower = (cluster.wait_for_leader("fra") + 1) % 3
+    bank.open_account(account, "EUR")
+    options = (f"--cluster={cluster.directory}", "--timeout=60")
+    run_zledger("admin", *options, "rotate-key", "fra", str(follower))
+    execute_call, paths = Transport.execute_call, []
+
+    def record_call(transport: Transport, call: Call, timeout: float) -> bytes:
+        paths.append(call.path)
+        return execute_call(transport, call, timeout)
+
+    monkeypatch.setattr(Transport, "execute_call", record_call)
+    bank.open_account(account, "EUR")
+    assert paths[:2] == ["/v1/accounts", "/v1/member-sets"]

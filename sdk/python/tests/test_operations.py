@@ -182,5 +182,5 @@ def test_receipt_matches_any_representation_of_the_request(cluster: LocalCluster
     request = TransferRequest.model_validate(fields)
     assert bank.send_transfer(request).status is Status.SETTLED
     assert bank.send_transfers([request])[0].id == str(request.id)
-    outcome = bank.change_account(payer, "freeze", str(uuid4()).upper())  # type: ignore[arg-type]
+    outcome = bank.change_account(payer, "freeze", str(uuid4()).upper())
     assert outcome.status is Status.SETTLED

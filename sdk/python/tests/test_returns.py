@@ -88,6 +88,23 @@ def test_pacs004_return_of_a_json_transfer_has_no_end_to_end_id(
         assert (transfer.status, transfer.iso20022.end_to_end_id) == (Status.SETTLED, None)
 
 
+def test_query_about_a_json_return_may_quote_the_original_as_its_uetr(
+    cluster: LocalCluster,
+) -> None:
+    payer, payee = cluster.open_account("sg", 1, "10"), cluster.open_account("sg", 2)
+    sender, receiver = cluster.create_client("bank-1"), cluster.create_client("bank-2")
+    original = sender.send_transfer(build_transfer(payer, payee, "10"))
+    request = ReturnRequest(return_id="A", amount=Decimal(1), currency="EUR")
+    outcome = receiver.return_transfer("sg", original.id, request, bank=1)
+    query = (
+        "<FIToFIPmtStsReq><GrpHdr><MsgId>Q-1</MsgId></GrpHdr><TxInf>"
+        f"<OrgnlUETR>{original.id}</OrgnlUETR><ClrSysRef>{outcome.id}</ClrSysRef>"
+        "</TxInf></FIToFIPmtStsReq>"
+    )
+    [item] = sender.submit_iso20022("sg", query.encode()).transactions
+    assert (item.status, item.transfer_id) == ("ACSC", UUID(outcome.id))
+
+
 def test_return_of_an_unknown_payment_is_pending_and_cannot_be_rejected_without_a_receipt(
     cluster: LocalCluster,
 ) -> None:

@@ -94,6 +94,17 @@ async fn member_sets_are_read_before_the_first_receipt_is_accepted() {
 }
 
 #[tokio::test]
+async fn member_sets_are_read_again_for_a_receipt_after_their_maximum_age() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1");
+    client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    let first_count = cluster.lock_state("sg").membership_read_count;
+    tokio::time::sleep(zledger_client::MAX_MEMBER_SET_AGE).await;
+    client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    assert!(cluster.lock_state("sg").membership_read_count > first_count);
+}
+
+#[tokio::test]
 async fn read_of_another_transfer_or_account_is_refused() {
     let cluster = Cluster::start();
     let (client, first) = (cluster.create_client("bank-1"), build_transfer("sg:1:1", "sg:2:1"));

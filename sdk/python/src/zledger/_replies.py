@@ -108,7 +108,7 @@ class TransferRead:
         check_field("checkpoint", proof.checkpoint, checkpoint)
 
     def check_key(self, transfer_id: object, debit_account: str) -> None:
-        check_field("id", transfer_id, UUID(str(self.id)))
+        check_field("id", transfer_id, self.id)
         check_field("bank", get_bank(debit_account), self.bank)
         check_field("source_region", get_region(debit_account), self.source_region)
 

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -76,9 +77,11 @@ SERVER_WAIT_SECONDS = 4
 # How long a follower may take for a read. A proof can need a round trip to another region.
 FOLLOWER_READ_TIMEOUT_SECONDS = 0.25
 FOLLOWER_PROOF_TIMEOUT_SECONDS = 1.0
-# A retired key verifies until the client has the member set that retires it.
-MEMBER_SET_REFRESH_SECONDS = 60
+# A receipt is verified against member sets of at most this age. A command that retires a key waits
+# as long before it returns.
+MAX_MEMBER_SET_AGE_SECONDS = 2
 MEMBER_SET_REFRESH_TIMEOUT_SECONDS = 1
+MEMBER_SETS_PATH = "/v1/member-sets"
 
 Document = TypeVar("Document", bound=Reply)
 SupplyKind = Literal["issuance", "redemption"]
@@ -108,7 +111,10 @@ class Client:
         self._checkpoint_file = CheckpointFile(
             config.get_state_directory(), self._trust_root.ledger_id, config.get_credential_name()
         )
-        self._next_refresh_times: dict[str, float] = {}
+        self._member_set_expiry_times: dict[str, float] = {}
+        self._refresh_locks = ProcessLocal(
+            lambda: {region: threading.Lock() for region in config.regions}
+        )
         self._transport = transport = Transport(config)
         self._coalescer = ProcessLocal(lambda: Coalescer(transport.execute_call))
 
@@ -153,26 +159,27 @@ class Client:
         accounts = [request.debit_account for request in requests]
         return self._send_batch(accounts, "/v1/transfers/batch", "transfer", requests)
 
-    def cancel_transfer(self, region: str, transfer_id: UUID) -> Outcome:
+    def cancel_transfer(self, region: str, transfer_id: UUID | str) -> Outcome:
         """Refund a transfer from `region` that is held and never left it.
 
         For any other, raise `RefusedError` with the code `too_late` or `not_found`.
         """
+        transfer_id = _parse_id(transfer_id)
         call = Call(region, f"/v1/transfers/{transfer_id}/cancel", body=b"{}", is_write=True)
         return self._execute_write(call, "cancellation", transfer_id, {"id": transfer_id})
 
     def cancel_transfers(
-        self, region: str, transfer_ids: Sequence[UUID]
+        self, region: str, transfer_ids: Sequence[UUID | str]
     ) -> list[Outcome | FailedItem]:
         """Cancel up to 8,192 transfers from `region` independently."""
-        requests = [CancellationRequest(id=transfer_id) for transfer_id in transfer_ids]
+        requests = [CancellationRequest(id=_parse_id(it)) for it in transfer_ids]
         regions = [region] * len(requests)
         return self._send_batch(regions, "/v1/cancellations/batch", "cancellation", requests)
 
     def return_transfer(
         self,
         region: str,
-        original_id: UUID,
+        original_id: UUID | str,
         request: ReturnRequest,
         *,
         bank: int,
@@ -182,8 +189,8 @@ class Client:
 
         The outcome has the return's own transfer id. A resend returns its current status.
         """
-        original = TransferRead(original_id, bank, source_region)
-        path, query = f"/v1/transfers/{original_id}/returns", original.build_query()
+        original = TransferRead(_parse_id(original_id), bank, source_region)
+        path, query = f"/v1/transfers/{original.id}/returns", original.build_query()
         call = Call(region, path, query, _encode_request(request)[0], is_write=True)
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
@@ -200,14 +207,14 @@ class Client:
     def list_returns(
         self,
         region: str,
-        original_id: UUID,
+        original_id: UUID | str,
         *,
         bank: int | None = None,
         source_region: str | None = None,
     ) -> ReturnList:
         """Read the returns of a transfer that `bank`, by default the caller, sent to `region`."""
-        original = TransferRead(original_id, bank, source_region)
-        call = Call(region, f"/v1/transfers/{original_id}/returns", original.build_query())
+        original = TransferRead(_parse_id(original_id), bank, source_region)
+        call = Call(region, f"/v1/transfers/{original.id}/returns", original.build_query())
         reply = self._read_document(call, ReturnList)
         original.check_returns(reply)
         return reply
@@ -222,9 +229,9 @@ class Client:
         accounts = [request.id for request in requests]
         return self._send_batch(accounts, "/v1/accounts/batch", "open", requests)
 
-    def change_account(self, account: str, action: AccountAction, change_id: UUID) -> Outcome:
+    def change_account(self, account: str, action: AccountAction, change_id: UUID | str) -> Outcome:
         """Freeze, unfreeze or close `account`. `change_id` is the idempotency key."""
-        change_id = UUID(str(change_id))
+        change_id = _parse_id(change_id)
         path, body = f"{_format_account_path(account)}/{action}", {"id": str(change_id)}
         call = Call(get_region(account), path, body=json.dumps(body).encode(), is_write=True)
         return self._execute_write(call, action, account, {"id": change_id, "account": account})
@@ -237,7 +244,7 @@ class Client:
         """Redeem money from an account, as the treasury."""
         return self._send_request(request.account, "/v1/redemptions", "redemption", request)
 
-    def approve_issuance(self, request: SupplyRequest, approval_id: UUID) -> Outcome:
+    def approve_issuance(self, request: SupplyRequest, approval_id: UUID | str) -> Outcome:
         """Let another treasury credential issue the amount of `request` to its account, once.
 
         The approval lasts 24 hours, and covers neither the id nor the reference of `request`.
@@ -248,20 +255,22 @@ class Client:
         region = get_region(request.account)
         return self._send_approval(region, approval_id, "issuance", content, fields)
 
-    def approve_redemption(self, request: SupplyRequest, approval_id: UUID) -> Outcome:
+    def approve_redemption(self, request: SupplyRequest, approval_id: UUID | str) -> Outcome:
         """Like `approve_issuance`, for `redeem_money`."""
         content = request.model_dump(mode="json", exclude={"id", "reference"})
         fields = content | {"amount": request.amount}
         region = get_region(request.account)
         return self._send_approval(region, approval_id, "redemption", content, fields)
 
-    def approve_threshold(self, region: str, change: ThresholdChange, approval_id: UUID) -> Outcome:
+    def approve_threshold(
+        self, region: str, change: ThresholdChange, approval_id: UUID | str
+    ) -> Outcome:
         """Let another treasury credential call `set_approval_threshold` with `change`, once."""
         content = change.model_dump(mode="json")
         return self._send_approval(region, approval_id, "threshold", content, dict(change))
 
     def set_approval_threshold(
-        self, region: str, change: ThresholdChange, command_id: UUID
+        self, region: str, change: ThresholdChange, command_id: UUID | str
     ) -> Outcome:
         """Apply a `change` that another treasury credential has approved in `region`."""
         action, content = "set_approval_threshold", change.model_dump(mode="json")
@@ -273,11 +282,11 @@ class Client:
         check_field("region", approvals.region, region)
         return approvals
 
-    def suspend_bank(self, region: str, bank: int, command_id: UUID) -> Outcome:
+    def suspend_bank(self, region: str, bank: int, command_id: UUID | str) -> Outcome:
         """Suspend `bank` in `region`, as the operator. `command_id` is the idempotency key."""
         return self._send_command(region, command_id, "suspend_bank", {"bank": bank})
 
-    def resume_bank(self, region: str, bank: int, command_id: UUID) -> Outcome:
+    def resume_bank(self, region: str, bank: int, command_id: UUID | str) -> Outcome:
         """End the suspension of `bank` in `region`, as the operator."""
         return self._send_command(region, command_id, "resume_bank", {"bank": bank})
 
@@ -286,7 +295,7 @@ class Client:
         region: str,
         account: str,
         currency: str,
-        command_id: UUID,
+        command_id: UUID | str,
         *,
         skip_account_check: bool = False,
     ) -> Outcome:
@@ -349,7 +358,7 @@ class Client:
     def get_transfer(
         self,
         region: str,
-        transfer_id: UUID,
+        transfer_id: UUID | str,
         *,
         bank: int | None = None,
         source_region: str | None = None,
@@ -358,8 +367,8 @@ class Client:
 
         `source_region` is required if the bank has used the id in several regions.
         """
-        read = TransferRead(transfer_id, bank, source_region)
-        path, query = f"/v1/transfers/{transfer_id}", read.build_query()
+        read = TransferRead(_parse_id(transfer_id), bank, source_region)
+        path, query = f"/v1/transfers/{read.id}", read.build_query()
         call = Call(region, path, query, follower_timeout=FOLLOWER_READ_TIMEOUT_SECONDS)
         deadline = time.monotonic() + self._timeout
         transfer = self._read_document(call, Transfer)
@@ -375,16 +384,16 @@ class Client:
     def fetch_proof(
         self,
         region: str,
-        transfer_id: UUID,
+        transfer_id: UUID | str,
         *,
         bank: int | None = None,
         source_region: str | None = None,
         checkpoint: int | None = None,
     ) -> bytes:
         """Return a transfer's proof as the file that `zledger audit verify-proof` reads."""
-        read = TransferRead(transfer_id, bank, source_region)
+        read = TransferRead(_parse_id(transfer_id), bank, source_region)
         query = read.build_query() | {"checkpoint": checkpoint}
-        path = f"/v1/transfers/{transfer_id}/proof"
+        path = f"/v1/transfers/{read.id}/proof"
         call = Call(
             region,
             path,
@@ -396,18 +405,26 @@ class Client:
         read.check_proof(_parse_document(body, ProofSummary), checkpoint)
         return body
 
-    def get_supply_record(self, region: str, kind: SupplyKind, request_id: UUID) -> AuditRecord:
+    def get_supply_record(
+        self, region: str, kind: SupplyKind, request_id: UUID | str
+    ) -> AuditRecord:
         """Read an issuance or a redemption with its sender, verified against its receipt."""
-        deadline = time.monotonic() + self._timeout
+        request_id, deadline = _parse_id(request_id), time.monotonic() + self._timeout
         record = self._read_document(Call(region, f"/v1/{kind}s/{request_id}"), AuditRecord)
         check_supply_record(record, region, kind, request_id)
         self._verify_receipts([record.receipt], region, deadline).check_supply_record(record)
         return record
 
     def fetch_supply_proof(
-        self, region: str, kind: SupplyKind, request_id: UUID, *, checkpoint: int | None = None
+        self,
+        region: str,
+        kind: SupplyKind,
+        request_id: UUID | str,
+        *,
+        checkpoint: int | None = None,
     ) -> bytes:
         """Return the proof of an issuance or a redemption, for `zledger audit verify-proof`."""
+        request_id = _parse_id(request_id)
         path, query = f"/v1/{kind}s/{request_id}/proof", {"checkpoint": checkpoint}
         call = Call(region, path, query, wait_seconds=SERVER_WAIT_SECONDS)
         body = self._transport.execute_call(call, self._timeout)
@@ -544,11 +561,12 @@ class Client:
     def _send_command(
         self,
         region: str,
-        command_id: UUID,
+        command_id: UUID | str,
         action: str,
         fields: Mapping[str, object],
         recorded_fields: Mapping[str, object] | None = None,
     ) -> Outcome:
+        command_id = _parse_id(command_id)
         body = json.dumps({"id": str(command_id), "action": {action: fields}}).encode()
         call = Call(region, "/v1/admin/commands", body=body, is_write=True)
         expected = {"id": command_id, **(recorded_fields or fields)}
@@ -557,11 +575,12 @@ class Client:
     def _send_approval(
         self,
         region: str,
-        approval_id: UUID,
+        approval_id: UUID | str,
         kind: str,
         content: Mapping[str, object],
         recorded_fields: Mapping[str, object],
     ) -> Outcome:
+        approval_id = _parse_id(approval_id)
         body = json.dumps({"id": str(approval_id), "subject": {kind: content}}).encode()
         call = Call(region, "/v1/approvals", body=body, is_write=True)
         expected = {"id": approval_id, **recorded_fields}
@@ -626,21 +645,36 @@ class Client:
     def _verify_receipts(
         self, receipts: Sequence[str | None], region: str, deadline: float
     ) -> ProvenEvents:
-        """Fetch the member sets of `region` periodically, and for an unknown key."""
-        if (now := time.monotonic()) >= self._next_refresh_times.get(region, now):
-            self._next_refresh_times[region] = now + MEMBER_SET_REFRESH_SECONDS
-            with suppress(UnavailableError, RefusedError):
-                self._fetch_member_sets(
-                    region, min(deadline - now, MEMBER_SET_REFRESH_TIMEOUT_SECONDS)
-                )
+        """Fetch the member sets of `region` if they are too old, and for an unknown key."""
+        self._refresh_member_sets(region, deadline)
         try:
             return ProvenEvents(receipts, self._trust_root, region)
         except UnknownKeyError:
-            self._fetch_member_sets(region, deadline - time.monotonic())
+            self._fetch_member_sets(Call(region, MEMBER_SETS_PATH), deadline - time.monotonic())
         return ProvenEvents(receipts, self._trust_root, region)
 
-    def _fetch_member_sets(self, region: str, timeout: float) -> None:
-        body = self._transport.execute_call(Call(region, "/v1/member-sets"), timeout)
+    def _refresh_member_sets(self, region: str, deadline: float) -> None:
+        """Ask a follower if possible, because a host with a retired key can hide its retirement."""
+        reply_time = time.monotonic()
+        with self._refresh_locks.get_value()[region]:
+            expiry_time, now = self._member_set_expiry_times.get(region), time.monotonic()
+            if expiry_time is not None and reply_time < expiry_time:
+                return
+            self._member_set_expiry_times[region] = now + MAX_MEMBER_SET_AGE_SECONDS
+            call = Call(
+                region,
+                MEMBER_SETS_PATH,
+                follower_timeout=FOLLOWER_READ_TIMEOUT_SECONDS,
+                # A client that makes only one call opens only one connection.
+                prefers_follower=expiry_time is not None,
+            )
+            # A region that has just lost its quorum must not make a recorded outcome unknown.
+            with suppress(UnavailableError, RefusedError):
+                timeout = min(deadline - now, MEMBER_SET_REFRESH_TIMEOUT_SECONDS)
+                self._fetch_member_sets(call, timeout)
+
+    def _fetch_member_sets(self, call: Call, timeout: float) -> None:
+        region, body = call.region, self._transport.execute_call(call, timeout)
         reply = _parse_document(body, MemberSets)
         # Saved first, because other threads keep receipts as soon as the keys are known.
         if self._receipt_file:
@@ -667,6 +701,14 @@ def _parse_document(body: bytes, model: type[Document]) -> Document:
         return model.model_validate_json(body)
     except ValidationError as error:
         raise InvalidReplyError(str(error)) from error
+
+
+def _parse_id(value: UUID | str) -> UUID:
+    """Accept an id as text too, which is how `Outcome.id` has it."""
+    try:
+        return UUID(str(value))
+    except ValueError:
+        raise ValueError(f"the id {value!r} is not a UUID") from None
 
 
 def _encode_request(request: Request) -> tuple[bytes, Mapping[str, object]]:

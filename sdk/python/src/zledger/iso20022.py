@@ -134,7 +134,9 @@ def _check_group_status(report: StatusReport) -> None:
 def _describe_ids(event: Event) -> str:
     """Return a text with the event's UETR, wherever its protocol version and route keep that."""
     uetr = event.payment.uetr if event.payment else event.fields["reference"]
-    return f"{event.fields['id']} {uetr}"
+    # The id of a transfer that was sent as JSON stands for a UETR, also in that transfer's returns.
+    original_id = event.return_of.original_id if event.return_of and not event.payment else ""
+    return f"{event.fields['id']} {original_id} {uetr}"
 
 
 def _check_cancellations(report: StatusReport, root: Element, events: ProvenEvents) -> None:

@@ -105,6 +105,10 @@ pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
         }
         TransferLeadership { index, .. } => region.transfer_leadership(*index).await?,
     }
+    if matches!(command, RemoveReplica { .. } | ReplaceReplica { .. } | RotateKey { .. }) {
+        // Until then, a running client may accept the retired key's receipts.
+        tokio::time::sleep(zledger_client::MAX_MEMBER_SET_AGE).await;
+    }
     region.print_members().await
 }
 
