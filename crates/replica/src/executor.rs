@@ -1,5 +1,6 @@
 //! The execution actor: it owns the state machine, and turns committed entries into history.
 
+mod ending_reserve;
 mod outbox;
 
 use std::collections::VecDeque;
@@ -69,10 +70,7 @@ pub struct Executor {
 
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
-        let outbox = ReadAheadOutbox::new(
-            context.history.files.clone(),
-            context.settings.min_planned_backlog,
-        );
+        let outbox = ReadAheadOutbox::new(&context, &ledger.get_view());
         Self {
             context,
             ledger,
@@ -164,6 +162,7 @@ impl Executor {
         }
         if let Some(view) = new_view {
             if signing_point.is_some() || concerns_gateway {
+                self.outbox.release_resolved(&view);
                 self.outbox.read_ahead(&view, &self.context.reads, ports);
             }
             match signing_point {

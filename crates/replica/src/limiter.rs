@@ -43,8 +43,12 @@ pub(crate) fn count_openings(requests: &[Request]) -> u64 {
 
 /// Returns the size of the part of `request` whose size its sender chooses.
 pub(crate) fn count_text_bytes(request: &Request) -> usize {
-    let Request::Transfer(Transfer { reference: Some(reference), .. }) = request else { return 0 };
-    reference.count_text_bytes()
+    let reference = match request {
+        Request::Transfer(transfer) => &transfer.reference,
+        Request::Cancel(hold) => &hold.transfer.reference,
+        _ => return 0,
+    };
+    reference.as_ref().map_or(0, |reference| reference.count_text_bytes())
 }
 
 fn estimate_disk_bytes(request: &Request) -> usize {
@@ -101,7 +105,10 @@ impl Usage {
 struct State {
     administration: Arc<Administration>,
     banks: BTreeMap<BankId, Usage>,
-    disk_allowance_bytes: u64,
+    /// The free disk space, and `min_available_bytes`.
+    disk_bytes: (u64, u64),
+    /// The part of the free space that the endings of the open holds can need.
+    ending_bytes: u64,
     memory: Option<MemoryStatus>,
     refusal_counts: BTreeMap<Limit, u64>,
     /// The previous block's Unix time, and the monotonic time at which it was charged.
@@ -135,6 +142,11 @@ impl State {
         LimitUsage { limit: Limit::MaxAccounts, used, capacity }
     }
 
+    fn get_disk_allowance(&self) -> u64 {
+        let (available_bytes, reserve_bytes) = self.disk_bytes;
+        compute_allowance(available_bytes.saturating_sub(self.ending_bytes), reserve_bytes)
+    }
+
     fn is_low_on_memory(&self) -> bool {
         self.memory.is_some_and(|memory| memory.is_low())
     }
@@ -157,7 +169,7 @@ impl State {
         let others = [
             get_bucket(Limit::WriteBurst, usage.write_count),
             get_bucket(Limit::RejectionBurst, usage.rejection_count),
-            (Limit::DiskSpace, usage.recent_disk_bytes, self.disk_allowance_bytes),
+            (Limit::DiskSpace, usage.recent_disk_bytes, self.get_disk_allowance()),
         ];
         others.into_iter().chain(memory).map(|(limit, used, capacity)| LimitUsage {
             limit,
@@ -177,7 +189,8 @@ impl Limiter {
         Self(Mutex::new(State {
             administration: ledger.administration().clone(),
             banks: banks.collect(),
-            disk_allowance_bytes: u64::MAX,
+            disk_bytes: (u64::MAX, 0),
+            ending_bytes: 0,
             memory: None,
             refusal_counts: BTreeMap::new(),
             last_block: None,
@@ -233,8 +246,19 @@ impl Limiter {
     }
 
     pub fn record_storage(&self, storage: &StorageStatus) {
-        self.0.lock().disk_allowance_bytes =
-            compute_allowance(storage.available_bytes, storage.min_available_bytes);
+        self.0.lock().disk_bytes = (storage.available_bytes, storage.min_available_bytes);
+    }
+
+    /// Records the disk space that the endings of the open holds can need.
+    pub fn record_ending_bytes(&self, byte_count: u64) {
+        self.0.lock().ending_bytes = byte_count;
+    }
+
+    /// Returns the free disk space as of the last signing point, and the part of it that the endings
+    /// of the open holds can need.
+    pub fn get_disk_space(&self) -> (u64, u64) {
+        let state = self.0.lock();
+        (state.disk_bytes.0, state.ending_bytes)
     }
 
     pub fn record_memory(&self, memory: MemoryStatus) {

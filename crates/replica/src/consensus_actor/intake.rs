@@ -130,8 +130,8 @@ impl Intake {
                 self.schedule_parts(whole, part_size, |index| start_ns + index * interval_ns);
                 Ok(())
             }
-            Release::Refused => {
-                let (limit, retry_after_seconds) = (Limit::PeakWritesPerSecond, 1);
+            Release::Refused { retry_after_seconds } => {
+                let limit = Limit::PeakWritesPerSecond;
                 let name = limit.get_name();
                 let detail = format!("bank {bank} sends faster than its {name} of {peak_rate}");
                 Err(SubmitError::Limited(LimitRefusal { limit, detail, retry_after_seconds }))

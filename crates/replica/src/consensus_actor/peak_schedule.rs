@@ -3,6 +3,7 @@
 //! A log and a channel are ordered, so another bank's transfer waits for whatever is ahead of it.
 //! A batch is therefore cut into *parts* of a few milliseconds at the peak rate, each with its own
 //! release time. Local writes are exempt while no other bank writes, because they then delay nobody.
+//! Their details are still cut, because reads and heartbeats wait behind a block on the network.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +13,12 @@ use crate::limiter::count_text_bytes;
 
 /// The time that one part takes at the peak rate.
 const PART_NS: u64 = 5_000_000;
+/// The mean size of the details in one part of a batch that is exempt from the schedule.
+const PART_DETAILS_BYTES: usize = 256 << 10;
 /// A submission is refused unless it can end within this time: half of a request's timeout.
 pub(super) const MAX_WAIT_NS: u64 = 1_500_000_000;
+/// The most that one batch costs. It bounds the time for which a raised rate has no effect.
+const MAX_COST_NS: u64 = 60_000_000_000;
 /// A bank counts as writing for this long after a submission.
 const ACTIVE_NS: u64 = 5_000_000_000;
 /// Small submissions overtake their bank's waiting ones, at up to one part in this many of its rate.
@@ -34,7 +39,9 @@ pub(super) enum Release {
         part_size: usize,
     },
     /// Not within [`MAX_WAIT_NS`].
-    Refused,
+    Refused {
+        retry_after_seconds: u32,
+    },
 }
 
 /// The times up to which a bank's rate is spent.
@@ -42,6 +49,9 @@ pub(super) enum Release {
 struct Clocks {
     all_ns: u64,
     overtaking_ns: u64,
+    /// A batch that needs over [`MAX_WAIT_NS`] is proposed within that time. Its excess delays only
+    /// the bank's later batches.
+    batches_ns: u64,
 }
 
 pub(super) struct PeakSchedule {
@@ -80,15 +90,30 @@ impl PeakSchedule {
             weight += link_weight.unwrap_or(1.0);
         }
         if !is_cross_region && self.writers[1].1 <= now_ns {
-            return Release::Now;
+            let details_bytes: usize = requests.iter().map(Request::count_details_bytes).sum();
+            return match details_bytes.div_ceil(PART_DETAILS_BYTES) {
+                0 | 1 => Release::Now,
+                part_count => {
+                    let part_size = requests.len().div_ceil(part_count);
+                    Release::Later { start_ns: now_ns, interval_ns: 0, part_size }
+                }
+            };
         }
-        let duration_ns = ((weight * 1e9 / peak_rate as f64) as u64).min(MAX_WAIT_NS);
+        let cost_ns = (weight * 1e9 / peak_rate as f64) as u64;
+        let duration_ns = cost_ns.min(MAX_WAIT_NS);
         let clocks = self.clocks.entry(bank).or_default();
         let start_ns = clocks.all_ns.max(now_ns);
         if start_ns + duration_ns > now_ns + MAX_WAIT_NS && !is_small
             || start_ns > now_ns + MAX_WAIT_NS + PART_NS
         {
-            return Release::Refused;
+            return Release::Refused { retry_after_seconds: 1 };
+        }
+        if !is_small && clocks.batches_ns > now_ns {
+            let seconds = (clocks.batches_ns - now_ns).div_ceil(1_000_000_000);
+            return Release::Refused { retry_after_seconds: seconds as u32 };
+        }
+        if !is_small && cost_ns > duration_ns {
+            clocks.batches_ns = start_ns + cost_ns.min(MAX_COST_NS);
         }
         clocks.all_ns = start_ns + duration_ns;
         if clocks.all_ns <= now_ns + PART_NS {

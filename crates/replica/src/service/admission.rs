@@ -44,14 +44,22 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    /// Refuses new cross-region transfers, which oblige later writes, while disk space is low.
+    /// Refuses new cross-region transfers, which oblige later writes, unless the disk has space for
+    /// the endings of the open ones.
     fn check_disk_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
         let is_cross_region =
             |request| get_destination(request).is_some_and(|it| it != self.context.region());
-        if self.context.health.is_low_on_space() && requests.iter().any(is_cross_region) {
-            let limit = self.context.settings.min_available_bytes;
+        if !requests.iter().any(is_cross_region) {
+            return Ok(());
+        }
+        let (available_bytes, ending_bytes) = self.context.limiter.get_disk_space();
+        let limit = self.context.settings.min_available_bytes;
+        let lacks_reserve =
+            ending_bytes > 0 && available_bytes.saturating_sub(ending_bytes) < limit;
+        if lacks_reserve || self.context.health.is_low_on_space() {
             return Err(ServiceError::Overloaded(format!(
-                "the replica's free disk space is below min_available_bytes, {limit}"
+                "the replica's free disk space is below min_available_bytes, {limit}, plus \
+                 {ending_bytes} bytes for the endings of the open holds"
             )));
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! The lookup only spares the log the requests that cannot succeed. Execution decides each of the
 //! others, and the answer is read from the history afterwards, so a resend gets the same one.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -32,7 +33,9 @@ impl<P: Ports> Service<P> {
         let mut loaded_blocks = Vec::new();
         let lookup = self.read_blocks(bank, keys.len(), &mut loaded_blocks, move |reader| {
             let events = find_requests(&keys, reader)?;
-            let holds = events.iter().flatten().filter_map(get_hold);
+            let mut listed_ids = HashSet::new();
+            let holds = (events.iter().flatten().filter_map(get_hold))
+                .filter(|hold| listed_ids.insert(hold.transfer.id));
             let is_open = |hold: &NumberedHold| {
                 reader.get_cancellations(&hold.transfer).can_cancel(hold.sequence)
             };

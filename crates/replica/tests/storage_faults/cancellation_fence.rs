@@ -94,3 +94,16 @@ fn restart_without_a_reboot_keeps_holds_cancellable() {
     region.start_all();
     assert_eq!(cancel_hold(&mut region), CANCELLED);
 }
+
+#[test]
+fn batch_that_repeats_an_id_records_one_cancellation() {
+    let mut region = create_region_with_unsent_hold();
+    let (service, id) = (region.get_service(0), TransferId((HOLD_NUMBER as u128).to_le_bytes()));
+    let request =
+        service.cancel_transfers(Default::default(), BankId(1), vec![id; 100], ReceiptMode::Shared);
+    let reply = region.run_to_completion(request).unwrap();
+    let is_cancelled =
+        |it: &_| matches!(it, RequestResult::Recorded { status, .. } if Some(*status) == CANCELLED);
+    assert!(reply.results.len() == 100 && reply.results.iter().all(is_cancelled));
+    assert_eq!(reply.receipts[0].header.events.size, 1);
+}

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use zledger_consensus::HardState;
 use zledger_replica::Recovery;
 use zledger_storage::{Disk, Fault, Log, find_stream_end};
-use zledger_types::AdminAction;
 use zledger_types::service::{MemoryStatus, ServiceError, Status};
+use zledger_types::{AdminAction, MAX_DETAILS_BYTES, Request, TransferDetails};
 
 use crate::corruption::{list_segments, read_file};
 use crate::epochs::{recover_with_loss, recover_without_loss};
@@ -54,6 +54,44 @@ fn full_disks_refuse_cross_region_transfers_first_and_lose_nothing() {
     region.check_history();
     let results = region.submit(0, vec![build_transfer(9999, get_account(1, 1))]).unwrap();
     assert_eq!(results[0].0, Status::Held);
+}
+
+#[test]
+fn holds_are_refused_once_their_endings_need_the_free_space() {
+    const SPARE_BYTES: usize = 6 << 20;
+    let mut region = Region::create(3, 0);
+    let available_bytes = region.settings.min_available_bytes + SPARE_BYTES as u64;
+    let limit_space = |region: &Region| {
+        let fault = Some(Fault::LimitedSpace(available_bytes));
+        region.machines.iter().for_each(|machine| machine.disk.set_fault(fault));
+    };
+    limit_space(&region);
+    region.run_for(2100);
+    let text: Arc<str> = "x".repeat(MAX_DETAILS_BYTES).into();
+    let build_hold = |number| {
+        let Request::Transfer(transfer) = build_transfer(number, get_account(1, 1)) else {
+            unreachable!()
+        };
+        let details = TransferDetails::Open { salt: [0; 16], text: text.clone() };
+        Request::Transfer(transfer.with_details(details))
+    };
+    let batches = (0..20).map(|index| (1000 + 256 * index..).take(256).map(build_hold).collect());
+    let batch_count = batches.take_while(|batch: &Vec<_>| region.submit(0, batch.clone()).is_ok());
+    let details_bytes = batch_count.count() * 256 * MAX_DETAILS_BYTES;
+    assert!((SPARE_BYTES / 4..SPARE_BYTES / 2).contains(&details_bytes), "{details_bytes}");
+
+    for _ in 0..2 {
+        let result = region.submit(0, vec![build_transfer(99_999, get_account(1, 1))]);
+        assert!(
+            matches!(&result, Err(ServiceError::Overloaded(it)) if it.contains("endings")),
+            "{result:?}"
+        );
+        region.send_transfers(4);
+        region.start(0);
+        limit_space(&region);
+        region.wait_until("it is ready", |region| region.is_ready(0));
+        region.run_for(2100);
+    }
 }
 
 #[test]

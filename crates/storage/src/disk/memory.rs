@@ -23,6 +23,8 @@ pub enum Fault {
     FailSync,
     /// Operations that would grow a file fail with [`io::ErrorKind::StorageFull`].
     StorageFull,
+    /// This many bytes are reported as available, while all operations succeed.
+    LimitedSpace(u64),
     /// Every read of a file fails, while writes succeed.
     FailReads,
 }
@@ -189,8 +191,11 @@ impl Disk for MemoryDisk {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let is_full = self.state.lock().fault == Some(Fault::StorageFull);
-        Ok(if is_full { 0 } else { u64::MAX })
+        Ok(match self.state.lock().fault {
+            Some(Fault::StorageFull) => 0,
+            Some(Fault::LimitedSpace(available_bytes)) => available_bytes,
+            _ => u64::MAX,
+        })
     }
 }
 

@@ -9,7 +9,9 @@
 use std::borrow::Cow;
 
 use super::{HoldBatch, layout};
-use crate::encoding::compression::{MIN_COMPRESSED_DETAILS_BYTES, read_frame, write_frame};
+use crate::encoding::compression::{
+    MIN_COMPRESSED_DETAILS_BYTES, read_frame, take_frame, write_frame,
+};
 use crate::encoding::deliveries::read_value;
 use crate::encoding::{Format, append_encoding};
 use crate::{CancellationMask, ProtocolVersion};
@@ -35,6 +37,16 @@ impl HoldBatch {
     pub fn decompress(stored: &[u8]) -> Option<Vec<u8>> {
         let input = &mut stored.strip_prefix(&PREFIX)?;
         read_body(input).filter(|_| input.is_empty())
+    }
+
+    /// Returns the length of the canonical encoding of `stored`, without decompressing it.
+    pub fn measure_stored_form(stored: &[u8]) -> usize {
+        let find_expanded_length = || {
+            let input = &mut stored.strip_prefix(&PREFIX)?;
+            read_first_sequence(input)?;
+            Some(take_frame(input)?.0)
+        };
+        find_expanded_length().unwrap_or(stored.len())
     }
 
     /// Like [`Self::decompress`], for an item of a stream, which may start with a mask.
@@ -81,6 +93,9 @@ mod tests {
         let stored = batch.create_stored_form(&canonical);
         assert!(stored.len() < canonical.len() / 10, "{} bytes", stored.len());
         assert_eq!(HoldBatch::decode(&stored).unwrap(), batch);
+        for form in [&stored[..], &canonical] {
+            assert_eq!(HoldBatch::measure_stored_form(form), canonical.len());
+        }
         assert!(HoldBatch::decode_canonical(&stored).is_err());
         assert_eq!(HoldBatch::decode_item(&stored), None);
         assert_eq!(HoldBatch::decode_first_sequence(&stored), Some(300));

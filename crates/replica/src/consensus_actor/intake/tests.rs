@@ -1,5 +1,7 @@
 //! The leader's pacing and limits, on a virtual clock.
 
+use zledger_types::{MAX_DETAILS_BYTES, TransferDetails};
+
 use super::*;
 use crate::limiter::tests::{TestLedger, build_openings, build_transfers};
 
@@ -74,6 +76,39 @@ fn local_batch_of_the_only_writer_is_not_cut() {
     let mut leader = Leader::new(1000);
     leader.submit(0, build_transfers(FLOODING_BANK, 0, MAX_BATCH_SIZE)).unwrap();
     assert_eq!(leader.run_round(false), MAX_BATCH_SIZE);
+}
+
+/// Returns the largest batch with the longest details.
+fn build_detailed_batch(destination: u8) -> Vec<Request> {
+    let text: Arc<str> = "x".repeat(MAX_DETAILS_BYTES).into();
+    let add_details = |request| {
+        let Request::Transfer(transfer) = request else { unreachable!() };
+        let details = TransferDetails::Open { salt: [0; 16], text: text.clone() };
+        Request::Transfer(transfer.with_details(details))
+    };
+    build_transfers(FLOODING_BANK, destination, 1900).into_iter().map(add_details).collect()
+}
+
+#[test]
+fn details_of_the_only_writer_are_cut_into_consecutive_rounds() {
+    let (mut leader, batch) = (Leader::new(1000), build_detailed_batch(0));
+    leader.submit(0, batch.clone()).unwrap();
+    assert!((0..8).all(|_| leader.run_round(false) * MAX_DETAILS_BYTES <= 5 << 18));
+    assert_eq!(leader.blocks.concat(), batch);
+    assert!(matches!(&leader.responses[..], [Ok(positions)] if positions.len() == batch.len()));
+}
+
+#[test]
+fn largest_batches_get_a_quarter_of_a_narrow_link() {
+    let (mut leader, batch) = (Leader::new(20), build_detailed_batch(1));
+    let mut count = 0;
+    for _ in 0..50 {
+        _ = leader.submit(0, batch.clone());
+        count += (0..1000).map(|_| leader.run_round(false)).sum::<usize>();
+    }
+    // 50 s at 5 Mbit/s.
+    assert_eq!(count, 4 * batch.len());
+    leader.submit(0, build_transfers(FLOODING_BANK, 1, 1)).unwrap();
 }
 
 #[test]
