@@ -55,6 +55,12 @@ impl Format for PeerMessage {
 }
 
 impl PeerMessage {
+    /// Returns whether the encoding that begins with `start` is a [`Self::ConsensusActor`].
+    pub fn is_for_consensus_actor(start: &[u8]) -> bool {
+        // The tag and the version precede the index of the variant.
+        start.get(2) == Some(&0)
+    }
+
     /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
     pub fn into_input(self, from: u8) -> Effect {
         match self {

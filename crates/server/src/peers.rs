@@ -11,6 +11,8 @@
 //!
 //! [`ReplicaProof`]: zledger_types::ReplicaProof
 
+mod frame_reader;
+
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -20,7 +22,7 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{AlertDescription, CertificateError};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::error::Elapsed;
@@ -32,14 +34,14 @@ use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports, Service};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Listing, ProtocolVersion, RegionId};
 
+pub use self::frame_reader::read_frame;
+use self::frame_reader::read_frame_with_progress;
 use crate::authenticator::Authenticator;
 use crate::epoch_probe::{EpochProber, PROBE_ALPN_NAME, answer_probe};
 use crate::members::PeerDirectory;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
 
-/// A block has up to 19 MB with details. Release 0.3, which accepts 16 MiB, gets none of those.
-const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// A connection is not read while this much from its peer waits for the consensus actor.
@@ -65,20 +67,6 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 type Frame = Queued<Vec<u8>>;
 /// A dialled connection after its handshake.
 type Connection = (client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity);
-
-/// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
-#[doc(hidden)]
-pub async fn read_frame(
-    stream: &mut (impl AsyncRead + Unpin),
-    frame: &mut Vec<u8>,
-) -> io::Result<()> {
-    let length = stream.read_u32_le().await? as usize;
-    if length > MAX_FRAME_BYTES {
-        return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
-    }
-    frame.resize(length, 0);
-    stream.read_exact(frame).await.map(drop)
-}
 
 pub(crate) async fn write_frame(
     stream: &mut (impl AsyncWrite + Unpin),
@@ -507,8 +495,14 @@ impl Acceptor {
             let address = str::from_utf8(&frame).ok().and_then(|text| text.parse().ok());
             self.directory
                 .send_if_modified(|directory| directory.record_announcement(replica, address));
+            // Heartbeats wait behind a large frame, whose bytes show as well that the peer runs.
+            let report_progress = |start: &[u8]| {
+                if PeerMessage::is_for_consensus_actor(start) {
+                    ports.send(ConsensusInput::PartialMessage(replica));
+                }
+            };
             loop {
-                read_frame(&mut stream, &mut frame).await?;
+                read_frame_with_progress(&mut stream, &mut frame, report_progress).await?;
                 if frame.is_empty() {
                     read_frame(&mut stream, &mut frame).await?;
                     let text = str::from_utf8(&frame).map_err(io::Error::other)?;

@@ -1,6 +1,7 @@
 //! Tracks which members are reachable, so that a recovering member can say what it waits for, and
 //! an isolated one can refuse its clients.
 
+use super::translation::convert_to_id;
 use super::{Consensus, Sender};
 use crate::message::Body;
 use crate::{
@@ -59,6 +60,26 @@ impl<L: LogSource> Consensus<L> {
             Sender { member: from, term: 0, incarnation, recovery_state: RecoveryState::DataLost };
         self.peer_liveness.contacts[usize::from(from)] =
             Some(Contact { sender, last_tick: tick, is_superseded: true });
+    }
+
+    /// Reports that a large message to or from `member` is advancing. That counts as a heartbeat or
+    /// its reply, which wait behind the message, but it confirms no read and no entry.
+    pub fn handle_progress(&mut self, member: u8) {
+        let Some(contact) = &mut self.peer_liveness.contacts[usize::from(member)] else { return };
+        if contact.is_superseded || contact.sender.term != self.raft.term {
+            return;
+        }
+        contact.last_tick = self.tick_count;
+        if self.leadership.is_some() {
+            if let Some(progress) = self.raft.mut_prs().get_mut(convert_to_id(member)) {
+                progress.recent_active = true;
+            }
+        } else if self.get_leader() == Some(member) {
+            self.raft.election_elapsed = 0;
+            if let Some(detector) = &mut self.silence_detector {
+                detector.record_message(member, self.tick_count);
+            }
+        }
     }
 
     /// Records whether `member` accepts the transport's connections. It then runs, also if it sends

@@ -50,6 +50,29 @@ fn disconnected_minority_does_not_depose_the_leader() {
 }
 
 #[test]
+fn entry_that_takes_several_election_timeouts_to_arrive_deposes_no_leader() {
+    let mut cluster = Cluster::start(Options { detects_silence: true, ..Options::new(7) });
+    let (leader, followers) = cluster.get_roles();
+    cluster.commit_proposal();
+    let term = cluster.get_status(leader).term;
+    let index = cluster.propose(leader, 8).unwrap();
+    cluster.partition(&[leader]);
+    for _ in 0..200 {
+        for &follower in &followers {
+            cluster.get_process(follower).consensus.handle_progress(leader);
+            cluster.get_process(leader).consensus.handle_progress(follower);
+        }
+        cluster.run_ticks(1);
+        for status in cluster.list_members().into_iter().map(|it| cluster.get_status(it)) {
+            assert_eq!((status.leader, status.term), (Some(leader), term));
+            assert!(!status.is_isolated && status.commit_index < index, "{status:?}");
+        }
+    }
+    cluster.run_ticks(100);
+    assert!(cluster.get_status(followers[0]).term > term, "the end of the progress is a silence");
+}
+
+#[test]
 fn isolated_leader_steps_down() {
     let mut cluster = Cluster::start(Options::new(3));
     let (leader, _) = cluster.get_roles();

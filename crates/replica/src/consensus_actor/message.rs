@@ -24,6 +24,8 @@ use crate::message::find_entry_version;
 pub enum ConsensusInput {
     /// A message from the replica with the index.
     Message(u8, ConsensusActorMessage),
+    /// More bytes of a large message from the replica have arrived.
+    PartialMessage(u8),
     /// The connection with the replica closed.
     Disconnected(u8),
     /// The connection to the replica has agreed on the version, or has ended.
@@ -204,6 +206,8 @@ pub enum ConsensusActorMessage {
     NormalLatency(u64),
     /// The record of an epoch that has committed its first block, for a replica outside it.
     Epoch(Box<EpochRecord>),
+    /// The sender is receiving a large message from its leader, whose heartbeats wait behind that.
+    Receiving,
 }
 
 impl ConsensusActorMessage {
@@ -237,6 +241,7 @@ impl ConsensusActorMessage {
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::ReplicaHealth(_) => ProtocolVersion::V3,
+            Self::Receiving => ProtocolVersion::V5,
             Self::Starvation(_) | Self::Prefetch(_) | Self::Epoch(_) | Self::NormalLatency(_) => {
                 ProtocolVersion::V4
             }

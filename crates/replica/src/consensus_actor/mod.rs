@@ -174,6 +174,7 @@ impl ConsensusActor {
             ConsensusActorMessage::Starvation(percent) => {
                 self.handle_starvation(from, percent, ports)
             }
+            ConsensusActorMessage::Receiving => self.consensus.handle_progress(from),
             ConsensusActorMessage::NormalLatency(p99_us) => self.normal_p99_us = Some(p99_us),
             // `handle` takes it, because it can end the actor.
             ConsensusActorMessage::Epoch(_) => {}
@@ -386,6 +387,12 @@ impl Actor for ConsensusActor {
             _ if self.context.participation.is_suspended() => {}
             ConsensusInput::Membership(input) => self.handle_membership_input(input, ports.now()),
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
+            ConsensusInput::PartialMessage(replica) => {
+                self.consensus.handle_progress(replica);
+                if self.consensus.get_status().leader == Some(replica) {
+                    self.send_message(replica, ConsensusActorMessage::Receiving, ports);
+                }
+            }
             ConsensusInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
                 self.distributor.remove_follower(replica);
