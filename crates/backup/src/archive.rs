@@ -61,6 +61,9 @@ pub struct Manifest {
     /// Every block that was committed before this time, by the follower's clock, is stored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub complete_until: Option<Timestamp>,
+    /// The last block that is known to be committed, if later ones were copied from a disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_height: Option<u64>,
 }
 
 impl Manifest {
@@ -72,6 +75,11 @@ impl Manifest {
             "the backup has version {version}; expected {VERSION} or {CONTINUOUS_VERSION}"
         );
         Ok(manifest)
+    }
+
+    /// Returns the height of the last block that no leader can have replaced.
+    pub(crate) fn get_committed_height(&self) -> u64 {
+        self.committed_height.map_or(self.height, |height| height.min(self.height))
     }
 
     /// Returns the height of the last block that is in a file of blocks.
@@ -88,6 +96,8 @@ pub struct Archive {
     /// The entries after the last file. Those up to the manifest's height are in the tail.
     unsealed: Vec<Entry>,
     unsealed_bytes: usize,
+    /// Reads omit the blocks above this height.
+    max_height: u64,
     _lock: Option<File>,
 }
 
@@ -130,6 +140,7 @@ impl Archive {
                 scrub_height: None,
                 tail: None,
                 complete_until: None,
+                committed_height: None,
             };
             let archive = Self::new(directory, manifest, genesis, lock)?;
             return Ok(write_json(&path, &archive.manifest).map(|()| archive)?);
@@ -182,20 +193,49 @@ impl Archive {
             None => Vec::new(),
         };
         let (directory, unsealed_bytes) = (directory.to_owned(), count_bytes(&unsealed));
-        Ok(Self { directory, manifest, region, unsealed, unsealed_bytes, _lock: lock })
+        Ok(Self {
+            directory,
+            manifest,
+            region,
+            unsealed,
+            unsealed_bytes,
+            max_height: u64::MAX,
+            _lock: lock,
+        })
+    }
+
+    /// Makes reads end at `height`, unless that would omit a block which is known to be committed.
+    pub(crate) fn omit_uncommitted_blocks(&mut self, height: u64) {
+        if height >= self.manifest.get_committed_height() {
+            self.max_height = height;
+        }
     }
 
     /// Iterates over the entries of each file and of the tail, in order. It ends after an error.
     pub fn read_files(&self) -> impl Iterator<Item = Result<Vec<Entry>>> {
-        let mut next_height = Some(1);
+        self.read_files_from(1)
+    }
+
+    /// Like [`Self::read_files`], without the entries below `first_height`.
+    pub(crate) fn read_files_from(
+        &self,
+        first_height: u64,
+    ) -> impl Iterator<Item = Result<Vec<Entry>>> {
+        let sealed_height = self.manifest.get_sealed_height();
+        let heights = first_height..=self.manifest.height.min(self.max_height);
+        let file_heights = [sealed_height + 1, self.manifest.last_file_height, 1];
+        let mut next_height = file_heights.into_iter().find(|it| (1..=first_height).contains(it));
         std::iter::from_fn(move || {
-            let height = next_height.take().filter(|&height| height <= self.manifest.height)?;
-            let entries = match height <= self.manifest.get_sealed_height() {
+            let height = next_height.take().filter(|height| height <= heights.end())?;
+            let entries = match height <= sealed_height {
                 true => self.read_file(height),
                 false => Ok(self.unsealed[..self.count_tail_entries()].to_vec()),
             };
-            next_height = entries.as_ref().ok().map(|entries| height + entries.len() as u64);
-            Some(entries)
+            Some(entries.map(|mut entries| {
+                next_height = Some(height + entries.len() as u64);
+                entries.retain(|entry| heights.contains(&entry.index));
+                entries
+            }))
         })
     }
 
@@ -226,6 +266,10 @@ impl Archive {
 
     /// Returns the last entry that was appended.
     pub(crate) fn read_last_entry(&self) -> Result<Option<Entry>> {
+        if self.max_height < self.manifest.height {
+            let last_page = self.read_files_from(self.max_height).last().transpose()?;
+            return Ok(last_page.and_then(|mut entries| entries.pop()));
+        }
         match (self.unsealed.last(), self.manifest.height) {
             (None, 1..) => Ok(self.read_file(self.manifest.last_file_height)?.pop()),
             (last, _) => Ok(last.cloned()),
@@ -283,7 +327,9 @@ impl Archive {
     }
 
     fn write_manifest(&self) -> Result<()> {
-        Ok(write_json(&self.directory.join(MANIFEST_FILE), &self.manifest)?)
+        let mut manifest = self.manifest.clone();
+        manifest.committed_height.take_if(|height| *height >= manifest.height);
+        Ok(write_json(&self.directory.join(MANIFEST_FILE), &manifest)?)
     }
 
     fn read_file(&self, first_height: u64) -> Result<Vec<Entry>> {

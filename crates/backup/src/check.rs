@@ -7,23 +7,24 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, fs, io};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join3};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use zledger_client::Client;
+use zledger_client::api::Status;
 use zledger_config::{Access, read_json, write_file, write_json};
 use zledger_consensus::Entry;
 use zledger_merkle::hash_leaf;
-use zledger_replica::{LogPage, create_restore_entry, decode_block};
+use zledger_replica::{LogPage, create_restore_entry};
 use zledger_types::encoding::Format;
-use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome, RegionId};
+use zledger_types::{Block, CredentialId, Genesis, Hash, Head, MemberSet, Outcome, RegionId};
 
 use crate::archive::{decode_head, decode_member_set};
 use crate::credentials::PeerCredentials;
-use crate::verify::{ExecutedBackup, execute_backup};
+use crate::verify::{ExecutedBackup, Selection, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
@@ -94,22 +95,14 @@ pub struct Clearance {
 }
 
 impl Clearance {
-    /// Returns the entries that follow the blocks of `verification`, which are those of `archive`.
-    /// There are none unless a readmission has continued exactly those blocks.
-    pub(crate) fn load_entries(
-        archive: &Archive,
-        verification: &Verification,
-    ) -> Result<Vec<Entry>> {
+    /// Returns the clearance of the readmission that was planned in `archive`, if there is one.
+    pub(crate) fn load(archive: &Archive) -> Result<Option<Self>> {
         if !archive.directory.join(REBUILD_FILE).try_exists()? {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        let clearance: Self = read_json(&get_clearance_path(archive)).with_context(|| {
+        read_json(&get_clearance_path(archive)).map(Some).with_context(|| {
             format!("repeat `zledger backup readmit`, or remove the backup's file {REBUILD_FILE:?}")
-        })?;
-        match clearance.header_hash == verification.header_hash {
-            true => clearance.create_entries(archive),
-            false => Ok(Vec::new()),
-        }
+        })
     }
 
     /// Returns the number that distinguishes this restore from others of the same backup.
@@ -137,10 +130,10 @@ impl Clearance {
         Ok(write_file(&archive.directory.join(REBUILD_FILE), &bytes, Access::OwnerOnly)?)
     }
 
-    /// Stores the clearance if the restore's own block takes effect on `backup`.
-    pub(crate) fn store(&self, archive: &Archive, backup: &mut ExecutedBackup) -> Result<()> {
-        let block =
-            decode_block(self.create_entries(archive)?.last().expect("the restore has an entry"))?;
+    /// Fails unless the restore's own block takes effect on `backup`, which has the rebuild.
+    pub(crate) fn execute_restore_block(&self, backup: &mut ExecutedBackup) -> Result<()> {
+        let requests = self.credential_changes.build_requests(self.header_hash);
+        let block = Block { requests, ..Block::default() };
         let outcomes = backup.ledger.execute(&block, &mut backup.outbox)?.results.outcomes;
         if let Some(outcome) = outcomes.iter().find(|outcome| **outcome != Outcome::Settled) {
             bail!(
@@ -149,11 +142,15 @@ impl Clearance {
                 CredentialId(self.credential_changes.operator.0)
             );
         }
+        Ok(())
+    }
+
+    pub(crate) fn store(&self, archive: &Archive) -> Result<()> {
         Ok(write_json(&get_clearance_path(archive), self)?)
     }
 }
 
-/// Verifies `archive`, compares it with every other region, and removes its previous clearance.
+/// Verifies `archive`, and compares it with every other region.
 /// `replica_urls` are those that the client knows of the backup's region, by index.
 pub(crate) async fn compare_with_regions(
     archive: &Archive,
@@ -163,13 +160,7 @@ pub(crate) async fn compare_with_regions(
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<(Clearance, ExecutedBackup)> {
-    let (path, region) = (get_clearance_path(archive), &archive.manifest.region);
-    match fs::remove_file(&path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            bail!("cannot remove {path:?}: {error}")
-        }
-        _ => {}
-    }
+    let region = &archive.manifest.region;
     let names = genesis.regions().iter().map(|region| &region.name);
     let mut peers: Vec<_> = names.filter(|name| *name != region).collect();
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
@@ -223,8 +214,11 @@ async fn read_final_records(
         )
         .await;
         let responses = || records.iter().flatten();
-        let heights: Vec<_> = responses().filter_map(PeerRecords::get_height).collect();
-        let backup = execute_backup(archive, genesis, &heights, report_progress)?;
+        let selection = Selection {
+            head_heights: responses().filter_map(PeerRecords::get_height).collect(),
+            first_checkpoint: responses().map(|it| it.checkpoint_number).min(),
+        };
+        let backup = execute_backup(archive, genesis, &selection, report_progress)?;
 
         let pairs = peers.iter().zip(&records);
         let answered = pairs.filter_map(|(peer, records)| Some((peer, records.as_ref().ok()?)));
@@ -255,6 +249,8 @@ pub(crate) struct PeerRecords {
     pub head: Option<Head>,
     pub member_sets: Vec<MemberSet>,
     pub credentials: PeerCredentials,
+    /// The number of its latest checkpoint.
+    pub checkpoint_number: u64,
 }
 
 impl PeerRecords {
@@ -269,7 +265,7 @@ impl PeerRecords {
             client.list_credentials(peer),
         )
         .await?;
-        let is_listing_enforced = client.get_status(peer).await?.is_listing_enforced;
+        let Status { is_listing_enforced, checkpoint, .. } = client.get_status(peer).await?;
         let credentials = PeerCredentials { list, is_listing_enforced };
         let head = heads.iter().find(|head| head.region.as_str() == name);
         let head =
@@ -277,7 +273,7 @@ impl PeerRecords {
         let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
         let mut member_sets = sets.collect::<Result<Vec<_>>>()?;
         member_sets.retain(|set| set.region == region);
-        Ok(Self { head, member_sets, credentials })
+        Ok(Self { head, member_sets, credentials, checkpoint_number: checkpoint })
     }
 
     fn get_height(&self) -> Option<u64> {

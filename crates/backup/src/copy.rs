@@ -1,26 +1,22 @@
 //! Starts or extends a backup, from a running region or from the disk of a stopped replica.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tokio::time::{Instant, sleep, sleep_until};
-use zledger_client::{Client, Error};
+use anyhow::{Result, ensure};
+use zledger_client::Client;
 use zledger_consensus::Entry;
-use zledger_replica::{ArchiveSettings, ArchivedLog, LogPage};
+use zledger_replica::{ArchiveSettings, ArchivedLog};
 use zledger_types::Genesis;
-use zledger_types::encoding::Format;
 
 use crate::archive::decode_head;
 use crate::overlay::OverlayDisk;
+use crate::source::{Source, check_continuation, describe_wrong_url};
 use crate::surviving_log::{Difference, SurvivingLog};
 use crate::{Archive, Progress};
 
 /// How much of its earlier files one online run verifies. It lets a backup of any size run often.
 pub(crate) const SCRUB_BYTES: u64 = 256 << 20;
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Copies the blocks up to the region's latest certified head, at no more than `bytes_per_second`.
 /// `replica_indexes` lists the region's replicas, of which the followers are asked first.
@@ -42,19 +38,14 @@ pub async fn copy_from_cluster(
     indexes.sort_by_key(|&index| Some(index) == leader);
     let clients = indexes.into_iter().map(|index| client.pin_replica(region, index));
     let clients = clients.collect::<Result<_, _>>()?;
-    let mut source = Source::new(region, clients, bytes_per_second);
+    let mut source = Source::new(archive, clients, bytes_per_second, true)?;
 
-    if let Some(last) = archive.read_last_entry()? {
-        let actual = source.read_page(last.index, last.index).await;
-        check_continuation(
-            &last,
-            actual.context("cannot read the backup's last block from the region")?.first(),
-        )?;
-    }
+    source.verify_backup(archive).await?;
     while archive.get_next_height() <= last_height {
         archive.append(source.read_page(archive.get_next_height(), last_height).await?)?;
         report_progress(archive.get_next_height() - 1, last_height);
     }
+    source.verify_head(head.blocks).await?;
     archive.manifest.head = Some(encoded_head);
     archive.flush()
 }
@@ -64,7 +55,7 @@ pub async fn copy_from_cluster(
 /// destinations in `settings`. It then fails if the backup may still lack any.
 ///
 /// The last blocks may be uncommitted. They are included, because the replica may not know that they
-/// were acknowledged. With `max_height`, the backup ends there instead.
+/// were acknowledged, and the manifest marks them. With `max_height`, the backup ends there instead.
 pub fn copy_from_disk(
     archive: &mut Archive,
     data_directory: &Path,
@@ -89,6 +80,10 @@ pub fn copy_from_disk(
         if difference == Some(Difference::Continuation) {
             append_continuation(archive, log, log.end.height, report_progress)?;
             difference = log.find_difference(archive)?;
+        }
+        if matches!(difference, None | Some(Difference::DamagedEnd)) {
+            raise_committed_height(archive, log.get_committed_height());
+            archive.flush()?;
         }
         messages.extend(difference.map(|it| log.describe_difference(it, archive)));
     }
@@ -137,6 +132,7 @@ fn append_archived(
     if let Some(last) = archive.read_last_entry()? {
         check_continuation(&last, source.read_entries(last.index, is_expected)?.first())?;
     }
+    raise_committed_height(archive, last_height);
     while archive.get_next_height() <= last_height {
         archive.append(source.read_entries(archive.get_next_height(), is_expected)?)?;
         archive.flush()?;
@@ -151,6 +147,7 @@ fn append_continuation(
     max_height: u64,
     report_progress: Progress<'_>,
 ) -> Result<()> {
+    raise_committed_height(archive, log.get_committed_height());
     loop {
         let mut entries = log.read_page(archive.get_next_height())?;
         entries.retain(|entry| entry.index <= max_height);
@@ -162,93 +159,8 @@ fn append_continuation(
     }
 }
 
-/// Two Raft logs that share an entry also share all entries before it.
-pub(crate) fn check_continuation(last: &Entry, actual: Option<&Entry>) -> Result<()> {
-    ensure!(
-        actual == Some(last),
-        "the source has another block at height {} than the backup, as after a restore of the \
-         region; keep this backup, and start a new one in an empty directory",
-        last.index
-    );
-    Ok(())
-}
-
-fn describe_wrong_url(region: &str) -> String {
-    format!("a URL of region {region} in the cluster file leads to another region")
-}
-
-pub(crate) struct Source<'a> {
-    region: &'a str,
-    /// One for each replica, in order of preference.
-    clients: VecDeque<Client>,
-    /// Whether the first client's replica has named `region` since that client became the first.
-    is_region_checked: bool,
-    bytes_per_second: u64,
-}
-
-impl<'a> Source<'a> {
-    pub fn new(region: &'a str, clients: VecDeque<Client>, bytes_per_second: u64) -> Self {
-        Self { region, clients, is_region_checked: false, bytes_per_second }
-    }
-
-    /// Tries each replica. Repeats that until the clients' timeout while one is unavailable.
-    async fn read_page(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
-        let (start_time, mut retry_start_time) = (Instant::now(), None);
-        loop {
-            let mut messages = Vec::new();
-            let mut is_retryable = false;
-            for _ in 0..self.clients.len() {
-                match self.request_page(first, last).await {
-                    Ok(page) => return self.decode_page(page.as_ref(), start_time).await,
-                    Err(error) => {
-                        is_retryable |= matches!(error, Error::Unavailable(_))
-                            || error.get_problem().is_some_and(|it| it.status == 429);
-                        messages.push(error.to_string());
-                    }
-                }
-                self.clients.rotate_left(1);
-                self.is_region_checked = false;
-            }
-            // A hung replica can take the whole timeout, so that begins after the first round.
-            let retry_duration = retry_start_time.get_or_insert_with(Instant::now).elapsed();
-            let has_time = retry_duration < self.clients[0].get_timeout();
-            ensure!(is_retryable && has_time, messages.join("; "));
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    /// Like [`Self::read_page`], with one attempt, whose failure is the client's [`Error`].
-    pub async fn read_page_once(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
-        let start_time = Instant::now();
-        let page = self.request_page(first, last).await?;
-        self.decode_page(page.as_ref(), start_time).await
-    }
-
-    /// Fails unless the first client's replica is of `region`.
-    pub async fn check_region(&mut self) -> Result<(), Error> {
-        if !self.is_region_checked
-            && *self.clients[0].get_status(self.region).await?.region != *self.region
-        {
-            return Err(Error::InvalidReply(describe_wrong_url(self.region)));
-        }
-        self.is_region_checked = true;
-        Ok(())
-    }
-
-    /// A page names no region, so its replica is asked for that first.
-    async fn request_page(
-        &mut self,
-        first: u64,
-        last: u64,
-    ) -> Result<impl AsRef<[u8]> + use<>, Error> {
-        self.check_region().await?;
-        self.clients[0].get_log_page(self.region, first, last).await
-    }
-
-    /// Returns once `bytes_per_second` allows `page`, which was requested at `start_time`.
-    async fn decode_page(&self, page: &[u8], start_time: Instant) -> Result<Vec<Entry>> {
-        let seconds = page.len() as f64 / self.bytes_per_second as f64;
-        sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
-        Ok(LogPage::decode(page)?.0)
-    }
+/// Records that the backup's blocks up to `height` are committed, and that later additions are not.
+fn raise_committed_height(archive: &mut Archive, height: u64) {
+    let manifest = &mut archive.manifest;
+    manifest.committed_height = Some(manifest.get_committed_height().max(height));
 }

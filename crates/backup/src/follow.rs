@@ -1,20 +1,21 @@
 //! Extends a backup continuously with the blocks that its region commits.
 //!
-//! A step reads the backup's last block from one replica. That read is linearizable, so it both
-//! detects a rewritten history, and makes the replica's height cover everything acknowledged before
-//! the step. The step then copies up to that height, without waiting for a certified head.
+//! A step compares the backup's end with one replica. That read is linearizable, so it both detects
+//! a rewritten history, and makes the replica's height cover everything acknowledged before the
+//! step. The step then copies up to that height, without waiting for a certified head.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep, sleep_until};
 use zledger_client::Client;
-use zledger_client::api::ProblemCode;
+use zledger_types::TreeHead;
 
 use crate::archive::decode_head;
-use crate::copy::{SCRUB_BYTES, Source, check_continuation};
+use crate::copy::SCRUB_BYTES;
+use crate::source::Source;
 use crate::{Archive, Manifest};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
@@ -54,7 +55,9 @@ pub async fn follow_region(
     let replicas = replicas.collect::<Result<Vec<_>, _>>()?;
     archive.scrub_files(SCRUB_BYTES)?;
     let mut scrub_due_at = Instant::now() + SCRUB_INTERVAL;
-    let mut follower = Follower { archive, pending_head: None, head_due_at: Instant::now() };
+    let source = Source::new(archive, [].into(), bytes_per_second, false)?;
+    let mut follower =
+        Follower { archive, source, pending_head: None, head_due_at: Instant::now() };
     let (mut index, mut timeout) = (replica_count - 1, INITIAL_TIMEOUT);
     let max_timeout = client.get_timeout();
     let mut leader_avoidance_due_at = Instant::now();
@@ -66,8 +69,7 @@ pub async fn follow_region(
         }
         let (start_time, next_index) = (Instant::now(), (index + 1) % replica_count);
         let client = replicas[index].with_timeout(timeout);
-        let source = Source::new(region, [client.clone()].into(), bytes_per_second);
-        match follower.run_step(&client, source).await {
+        match follower.run_step(&client).await {
             Ok(Step { is_current, leader }) => {
                 report_event(FollowEvent::Stored(follower.archive.manifest()))?;
                 if leader == Some(index) && leader_avoidance_due_at <= start_time {
@@ -104,8 +106,9 @@ fn is_transient(error: &anyhow::Error) -> bool {
 
 struct Follower<'a> {
     archive: &'a mut Archive,
-    /// The height and the encoding of a certified head whose blocks are not all copied.
-    pending_head: Option<(u64, String)>,
+    source: Source,
+    /// The tree and the encoding of a certified head whose blocks are not all copied.
+    pending_head: Option<(TreeHead, String)>,
     head_due_at: Instant,
 }
 
@@ -115,54 +118,36 @@ struct Step {
 }
 
 impl Follower<'_> {
-    async fn run_step(&mut self, client: &Client, mut source: Source<'_>) -> Result<Step> {
+    async fn run_step(&mut self, client: &Client) -> Result<Step> {
         let (started_at, start_time) = (Timestamp::now(), Instant::now());
-        let archive = &mut *self.archive;
+        let (archive, source) = (&mut *self.archive, &mut self.source);
         let region = &archive.manifest.region.clone();
-        source.check_region().await?;
+        source.select_replica(client.clone()).await?;
         let is_head_due = archive.manifest.head.is_none() || self.head_due_at <= start_time;
         if is_head_due && self.pending_head.is_none() {
             // Also after a failure, so that a region that certifies no head is still copied.
             self.head_due_at = start_time + HEAD_INTERVAL;
             let head = client.get_certified_head(region).await?.head;
-            self.pending_head = Some((decode_head(&head)?.head.height(), head));
+            self.pending_head = Some((decode_head(&head)?.head.blocks, head));
         }
-        let last = archive.read_last_entry()?;
-        if let Some(last) = &last {
-            match source.read_page_once(last.index, last.index).await {
-                Err(error) if is_not_found(&error) => {
-                    bail!(
-                        "the region lacks the backup's last block, at height {}, as after a restore \
-                         of the region; keep this backup, and start a new one in an empty \
-                         directory: {error}",
-                        last.index
-                    )
-                }
-                page => check_continuation(last, page?.first())?,
-            }
-        }
+        let has_blocks = archive.get_next_height() > 1;
+        source.verify_backup(archive).await?;
         let status = client.get_status(region).await?;
         let deadline = Instant::now() + MAX_STEP_DURATION;
         while archive.get_next_height() <= status.height && Instant::now() < deadline {
-            archive
-                .append(source.read_page_once(archive.get_next_height(), status.height).await?)?;
+            archive.append(source.read_page(archive.get_next_height(), status.height).await?)?;
         }
         let next_height = archive.get_next_height();
-        if let Some((_, head)) = self.pending_head.take_if(|(height, _)| *height < next_height) {
+        if let Some((tree, head)) = self.pending_head.take_if(|(tree, _)| tree.size < next_height) {
+            source.verify_head(tree).await?;
             archive.manifest.head = Some(head);
         }
         // Without a last block there was no linearizable read, so `status` may be stale.
-        let is_current = last.is_some() && status.height < next_height;
+        let is_current = has_blocks && status.height < next_height;
         // Blocks that no signature covers cannot be verified by themselves.
         if archive.manifest.head.is_some() {
             archive.flush_tail(is_current.then_some(started_at))?;
         }
         Ok(Step { is_current, leader: status.leader.map(usize::from) })
     }
-}
-
-fn is_not_found(error: &anyhow::Error) -> bool {
-    error
-        .downcast_ref::<zledger_client::Error>()
-        .is_some_and(|error| error.has_code(ProblemCode::NotFound))
 }

@@ -15,6 +15,7 @@ mod overlay;
 mod readmission;
 mod recovery;
 mod restore;
+mod source;
 mod surviving_log;
 mod tail;
 mod verify;

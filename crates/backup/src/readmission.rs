@@ -10,29 +10,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::{Client, api};
 use zledger_config::{read_json, write_json};
+use zledger_consensus::Entry;
 use zledger_replica::decode_block;
+use zledger_replica::log_proof::{EpochEvidence, LogEnd};
 use zledger_replica::readmission::{
-    EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes, plan_readmission,
+    EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes,
+    plan_readmission, require_common_prefix,
 };
 use zledger_state::Ledger;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, CredentialId, Event, Genesis, Hash, HoldVerdict, LostWrite,
-    MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion, ReadmissionRequest, Receipt,
-    Request, is_valid_justification,
+    AdminAction, Command, Control, CredentialId, EpochStart, Event, Genesis, Hash, HoldVerdict,
+    LostWrite, MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion, ReadmissionRequest,
+    RebuildStep, Receipt, RegionId, Request, TreeHead, is_valid_justification,
 };
 
 use self::peers::Peers;
-use self::preconditions::{check_order, check_preconditions, require_common_prefix};
+use self::preconditions::{check_order, check_preconditions};
 use self::stored_plan::PlanInputs;
 use crate::check::{compare_with_regions, require_no_answer};
-use crate::verify::execute_backup;
+use crate::verify::{ExecutedBackup, Selection, execute_backup};
 use crate::{Archive, CheckOptions, Clearance, Progress};
 
 const REQUEST_FILE: &str = "readmission-request.json";
@@ -41,6 +44,8 @@ const INDETERMINATE_FILE: &str = "indeterminate-holds.json";
 
 /// The operator's inputs to [`request_readmission`].
 pub struct RequestOptions {
+    /// The client's credential.
+    pub operator: CredentialId,
     /// See [`ReadmissionRequest::attestation`].
     pub attestation: String,
     /// See [`ReadmissionOptions::skipped_regions`].
@@ -112,12 +117,15 @@ impl ListedHold {
 }
 
 /// Writes the request for a new epoch after the last block of `archive`. Returns it and its path.
+///
+/// An approval ends the region's epoch for good, so this first plans the whole rebuild from the
+/// other regions' present evidence, and discards it.
 pub async fn request_readmission(
-    archive: &Archive,
+    mut archive: Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
     replica_urls: &BTreeMap<u8, String>,
-    RequestOptions { attestation, skipped_regions, other_backups }: RequestOptions,
+    RequestOptions { operator, attestation, skipped_regions, other_backups }: RequestOptions,
     report_progress: Progress<'_>,
 ) -> Result<(api::ReadmissionRequest, PathBuf)> {
     ensure!(
@@ -128,28 +136,50 @@ pub async fn request_readmission(
         genesis.regions().len() > 1,
         "a ledger of one region has no other region to approve; run `zledger region recover`"
     );
-    let region = &archive.manifest.region;
-    let peers = Peers::new(archive, genesis, client, &skipped_regions)?;
-    require_no_answer(client, region, replica_urls).await?;
-    let backup = execute_backup(archive, genesis, &[], report_progress)?;
-    let ledger = &backup.ledger;
+    require_no_answer(client, &archive.manifest.region, replica_urls).await?;
+    let sources = Peers::new(&archive, genesis, client, &skipped_regions)?;
+    let recorded = sources.read_latest_requests().await?;
+    let recorded_epoch = recorded.iter().flat_map(|it| &it.1).map(|it| it.epoch).max();
+    // The chain has gone on, possibly under a leader that replaced the uncommitted blocks.
+    if sources.read_seen_height().await? > archive.manifest.height {
+        archive.omit_uncommitted_blocks(archive.manifest.get_committed_height());
+    }
+    let archive = &archive;
+    let sources = Peers::new(archive, genesis, client, &skipped_regions)?;
+    let check = CheckOptions { operator, skipped_regions };
+    let (clearance, mut backup) =
+        compare_with_regions(archive, genesis, client, replica_urls, &check, report_progress)
+            .await?;
     ensure!(
-        ledger.administration().protocol_version >= ProtocolVersion::V4,
+        backup.ledger.administration().protocol_version >= ProtocolVersion::V4,
         "a readmission needs protocol version 4, which the backup has not activated"
     );
-    let mut epoch = ledger.administration().readmissions.get_epoch(archive.region);
-    for (_, request) in peers.read_latest_requests().await? {
-        epoch = epoch.max(request.map_or(0, |request| request.epoch));
-    }
     for other in &other_backups {
-        let view = execute_backup(other, genesis, &[], report_progress)?.ledger.get_view();
-        check_order(&peers, ledger, &view).await?;
+        let other = execute_backup(other, genesis, &Selection::default(), report_progress)?;
+        check_order(&sources, &backup.ledger, &other.ledger.get_view()).await?;
     }
-    check_preconditions(&peers, &backup).await?;
-    let base = ledger.get_block_tree();
+    check_preconditions(&sources, &backup).await?;
+
+    let (region, base) = (archive.region, backup.ledger.get_block_tree());
+    let epoch = backup.ledger.administration().readmissions.get_epoch(region);
+    let epoch = epoch.max(recorded_epoch.unwrap_or(0)).checked_add(1);
+    let epoch = epoch.context("the highest epoch is already approved")?;
+    let peers = sources.collect_evidence(&backup.ledger, EvidenceCollector::create_preview).await?;
+    let options = RebuildOptions {
+        request: ReadmissionRequest { region, epoch, base, attestation: attestation.clone() },
+        operator,
+        decision: Some((HoldVerdict::Deliver, attestation.clone())),
+        receipts: Vec::new(),
+        lost_writes: Vec::new(),
+        time_ms: Timestamp::now().as_millisecond().try_into()?,
+        missed_requests: sources.list_missed_requests(&backup.ledger).await?,
+    };
+    plan_rebuild(archive, genesis, &mut backup, &peers, &options)?;
+    clearance.execute_restore_block(&mut backup)?;
+
     let request = api::ReadmissionRequest {
-        region: region.as_str().into(),
-        epoch: epoch.checked_add(1).context("the highest epoch is already approved")?,
+        region: archive.manifest.region.as_str().into(),
+        epoch,
         base_height: base.size,
         base_root: base.root.to_string(),
         attestation,
@@ -159,10 +189,52 @@ pub async fn request_readmission(
     Ok((request, path))
 }
 
+/// Executes the rebuild blocks on `backup`, and returns their entries.
+fn plan_rebuild(
+    archive: &Archive,
+    genesis: &Genesis,
+    ExecutedBackup { ledger, outbox, heads, .. }: &mut ExecutedBackup,
+    peers: &[EvidenceCollector],
+    options: &RebuildOptions,
+) -> Result<Vec<Entry>> {
+    let last = archive.read_last_entry()?.context("the backup is empty")?;
+    Ok(plan_readmission(genesis, ledger, outbox, (&last, heads), peers, options)?)
+}
+
+/// Fails if a later request in `archive` has superseded the one of the blocks in `rebuild`.
+pub(crate) fn require_requested_rebuild(archive: &Archive, rebuild: &[Entry]) -> Result<()> {
+    let path = archive.directory.join(REQUEST_FILE);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let request = parse_request(archive.region, read_json(&path)?)?;
+    let block = decode_block(rebuild.first().context("the rebuild is empty")?)?;
+    let [Command::Control(Control::Rebuild(RebuildStep::Begin(begun, _)))] = &block.commands[..]
+    else {
+        bail!("the rebuild does not start with its request");
+    };
+    let &ReadmissionRequest { region, epoch, base, .. } = begun;
+    let epoch_start = Some(EpochStart { region, epoch, base, start_height: 0 });
+    let log = LogEnd { height: base.size + rebuild.len() as u64, epoch_start };
+    let evidence = EpochEvidence::default().require_rebuild(Some(&request));
+    evidence.verify_log(log, &format!("{path:?}")).map_err(|cause| {
+        anyhow!("{cause}. If no region has approved that request, delete its file instead")
+    })
+}
+
+/// Converts `request`, which is about `region`.
+pub(crate) fn parse_request(
+    region: RegionId,
+    api::ReadmissionRequest { epoch, base_height, base_root, attestation, .. }: api::ReadmissionRequest,
+) -> Result<ReadmissionRequest> {
+    let base = TreeHead { size: base_height, root: base_root.parse()? };
+    Ok(ReadmissionRequest { region, epoch, base, attestation })
+}
+
 /// Reads the evidence of the other regions, each of which must have recorded the request in
 /// `archive`. Stores the rebuild blocks, and a clearance that covers them.
 pub async fn prepare_readmission(
-    archive: &Archive,
+    mut archive: Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
     replica_urls: &BTreeMap<u8, String>,
@@ -170,9 +242,11 @@ pub async fn prepare_readmission(
     report_progress: Progress<'_>,
 ) -> Result<ReadmissionReport> {
     let ReadmissionOptions { operator, skipped_regions, decision, receipts } = options;
-    let sources = Peers::new(archive, genesis, client, &skipped_regions)?;
     let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
         .context("the backup has no request; run `zledger backup request-readmission`")?;
+    archive.omit_uncommitted_blocks(document.base_height);
+    let archive = &archive;
+    let sources = Peers::new(archive, genesis, client, &skipped_regions)?;
     let decode_receipt = |text| Ok(Receipt::decode_canonical(&BASE64_STANDARD.decode(text)?)?);
     let receipts = BTreeSet::from_iter(receipts);
     let receipts = receipts.iter().map(decode_receipt).collect::<Result<Vec<_>>>();
@@ -190,8 +264,10 @@ pub async fn prepare_readmission(
         (document.base_height, document.base_root) == (base.size, base.root.to_string()),
         "the backup changed after its request; run `zledger backup request-readmission` again"
     );
-    let peers = sources.collect_evidence(&backup.ledger).await?;
-    require_common_prefix(&backup, peers.iter().flat_map(EvidenceCollector::get_base_heads))?;
+    check_preconditions(&sources, &backup).await?;
+    let peers = sources.collect_evidence(&backup.ledger, EvidenceCollector::new).await?;
+    // The plan repeats this, but only after the operator has been asked for a verdict.
+    require_common_prefix(genesis, (&backup.ledger, &backup.heads), &peers)?;
     let holds = list_indeterminate_holds(&peers);
     let holds: Vec<_> = holds.map(|hold| ListedHold::new(genesis, hold)).collect();
     let (indeterminate_file, indeterminate_count) =
@@ -228,24 +304,23 @@ pub async fn prepare_readmission(
         time_ms: Timestamp::now().as_millisecond().try_into()?,
         missed_requests: sources.list_missed_requests(&backup.ledger).await?,
     };
-    let last = archive.read_last_entry()?.context("the backup is empty")?;
-    let (inputs, ledger) =
-        (PlanInputs::new(&options, &sources.regions, indeterminate_count), &mut backup.ledger);
+    let inputs = PlanInputs::new(&options, &sources.regions, indeterminate_count);
     let entries = match inputs.load_entries(archive)? {
         Some(entries) => {
             for entry in &entries {
-                ledger.execute(&decode_block(entry)?, &mut backup.outbox)?;
+                backup.ledger.execute(&decode_block(entry)?, &mut backup.outbox)?;
             }
             entries
         }
-        None => plan_readmission(genesis, ledger, &mut backup.outbox, &last, &peers, &options)?,
+        None => plan_rebuild(archive, genesis, &mut backup, &peers, &options)?,
     };
     let after = count_items(&backup.ledger);
+    clearance.execute_restore_block(&mut backup)?;
     let lost_writes_file = archive.directory.join(LOST_WRITES_FILE);
     write_json(&lost_writes_file, &options.lost_writes)?;
     clearance.store_rebuild(archive, entries)?;
     inputs.store_plan(archive, clearance.rebuild_hash.expect("`store_rebuild` sets the hash"))?;
-    clearance.store(archive, &mut backup)?;
+    clearance.store(archive)?;
     Ok(ReadmissionReport {
         epoch,
         rebuilt_hold_count: after.0 - before.0,

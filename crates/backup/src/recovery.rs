@@ -8,15 +8,18 @@ use futures_util::future::join_all;
 use http::Method;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
+use zledger_client::api::ProblemCode;
 use zledger_client::{Client, Error};
 use zledger_replica::epoch::{
     CredentialState, PeerEvidence, RecoveryOptions, RecoveryOutcome, RecoveryStep,
     RecoveryTransport, ReplicaReport, recover_region,
 };
+use zledger_replica::log_proof::EpochEvidence;
 use zledger_types::encoding::Format;
-use zledger_types::{AdminAction, Genesis, MemberSet, RegionId, Request};
+use zledger_types::{AdminAction, Genesis, MemberSet, ReadmissionRequest, RegionId, Request};
 
 use crate::check::PeerRecords;
+use crate::readmission::parse_request;
 use crate::{CredentialChanges, Progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -230,12 +233,17 @@ pub async fn run_recovery(
     };
     let peers = join_all(names.iter().map(|name| read_peer(name))).await;
     let peers = peers.into_iter().collect::<Result<Vec<_>>>()?;
-    let evidence = names.iter().zip(&peers).map(|(name, records)| PeerEvidence {
-        region: name.to_string(),
-        block_tree: records.head.as_ref().map(|head| head.blocks).unwrap_or_default(),
-        member_sets: records.member_sets.clone(),
-    });
-    let evidence = Vec::from_iter(evidence);
+    let mut evidence = Vec::new();
+    for (name, records) in names.iter().zip(&peers) {
+        let request = read_approved_request(client, name, (region_id, region)).await?;
+        evidence.push(PeerEvidence {
+            region: name.to_string(),
+            block_tree: records.head.as_ref().map(|head| head.blocks).unwrap_or_default(),
+            epochs: EpochEvidence::from_head(region_id, records.head.as_ref())
+                .require_rebuild(request.as_ref()),
+            member_sets: records.member_sets.clone(),
+        });
+    }
     let seen_heights = evidence.iter().map(|it| (it.region.clone(), it.block_tree.size)).collect();
 
     let (clients, errors) = Default::default();
@@ -268,6 +276,21 @@ pub async fn run_recovery(
         seen_heights,
         commands: actions.into_iter().map(describe_action).collect(),
     })
+}
+
+/// Returns the last readmission of `region` that `peer` has approved or adopted.
+async fn read_approved_request(
+    client: &Client,
+    peer: &str,
+    (region, name): (RegionId, &str),
+) -> Result<Option<ReadmissionRequest>> {
+    let records = match client.get_readmissions(peer).await {
+        // A release without that route cannot record a readmission.
+        Err(error) if error.has_code(ProblemCode::NotFound) => Vec::new(),
+        reply => reply.with_context(|| format!("cannot read the readmissions of {peer}"))?.records,
+    };
+    let request = records.into_iter().map(|record| record.request).rfind(|it| it.region == name);
+    request.map(|request| parse_request(region, request)).transpose()
 }
 
 /// The ledger's rules can reject a command of the first block, as any other.

@@ -13,8 +13,9 @@ use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Signer};
 
 use crate::overlay::OverlayDisk;
+use crate::readmission::require_requested_rebuild;
 use crate::surviving_log::MOVED_PREFIX;
-use crate::verify::execute_backup;
+use crate::verify::{Selection, execute_backup};
 use crate::{Archive, Clearance, Progress, Verification};
 
 const ENTRIES_PER_WRITE: usize = 1024;
@@ -44,13 +45,16 @@ pub struct RestoreReport {
 
 /// Verifies `archive`, and only then writes the data directory of `signer`'s replica.
 pub fn restore_backup(
-    archive: &Archive,
+    mut archive: Archive,
     genesis: &Arc<Genesis>,
     signer: &Signer,
     options: RestoreOptions<'_>,
     report_progress: Progress<'_>,
 ) -> Result<RestoreReport> {
     let RestoreOptions { config, moves_aside, index_secret } = options;
+    let clearance = Clearance::load(&archive)?;
+    clearance.iter().for_each(|clearance| archive.omit_uncommitted_blocks(clearance.height));
+    let archive = &archive;
     let (name, data_directory) = (&archive.manifest.region, &config.data_directory);
     ensure!(
         archive.region == signer.region,
@@ -64,14 +68,25 @@ pub fn restore_backup(
         is_empty || moves_aside,
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
-    let verification = execute_backup(archive, genesis, &[], report_progress)?.verification;
-    let appended = Clearance::load_entries(archive, &verification)?;
+    let verification =
+        execute_backup(archive, genesis, &Selection::default(), report_progress)?.verification;
+    // A backup that was extended since has the rebuild among its own blocks.
+    let clearance = clearance.filter(|it| it.header_hash == verification.header_hash);
+    let appended = clearance.map(|it| it.create_entries(archive)).transpose()?.unwrap_or_default();
+    // The approval has decided the rebuild. Hosts that have committed different ones cannot recover.
+    let commit_index = match appended.split_last() {
+        Some((_, rebuild @ [.., last])) => {
+            require_requested_rebuild(archive, rebuild)?;
+            last.index
+        }
+        _ => verification.certified_height,
+    };
     let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
     drop(former_disk);
     let disk = open_disk(data_directory)?;
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
     let files = files.chain(appended.chunks(ENTRIES_PER_WRITE).map(|chunk| Ok(chunk.to_vec())));
-    restore_directory(&disk, signer, files, verification.certified_height, index_secret)
+    restore_directory(&disk, signer, files, commit_index, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     let last_height = verification.height + appended.len() as u64;
     Ok(RestoreReport { verification, previous_directory, last_height })

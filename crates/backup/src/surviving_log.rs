@@ -189,6 +189,13 @@ impl SurvivingLog {
         }))
     }
 
+    /// Returns the height of the last block that the directory shows to be committed.
+    pub fn get_committed_height(&self) -> u64 {
+        // The other files describe the current log.
+        let recorded_height = if self.is_retained { 0 } else { self.recorded_height };
+        self.committed_height.max(recorded_height).min(self.end.height)
+    }
+
     /// Returns the height of the last block that is only in the replica's archive, or 0.
     pub fn get_archived_height(&self) -> u64 {
         self.salvage.get_first_index() - 1

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use zledger_merkle::Frontier;
+use zledger_replica::readmission::BackupHeads;
 use zledger_replica::{decode_block, require_open_details};
 use zledger_state::{Execution, Ledger, OpenHolds};
 use zledger_types::encoding::Format;
@@ -40,17 +42,16 @@ pub fn verify_backup(
     genesis: &Arc<Genesis>,
     report_progress: Progress<'_>,
 ) -> Result<Verification> {
-    Ok(execute_backup(archive, genesis, &[], report_progress)?.verification)
+    Ok(execute_backup(archive, genesis, &Selection::default(), report_progress)?.verification)
 }
 
 pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
-    /// The height of the last head that one of the backup's checkpoints has, or 0.
-    pub checkpointed_height: u64,
-    /// The hash of each head from that height on.
-    pub recent_head_hashes: BTreeMap<u64, Hash>,
+    pub heads: BackupHeads,
+    /// The root of the tree of checkpoints, by each selected size.
+    pub checkpoint_roots: BTreeMap<u64, Hash>,
     pub ledger: Ledger,
     pub outbox: OpenHolds,
 }
@@ -64,11 +65,19 @@ impl ExecutedBackup {
     }
 }
 
-/// Like [`verify_backup`], and keeps the heads at `heights`.
+/// What [`execute_backup`] keeps for a comparison with other regions.
+#[derive(Default)]
+pub(crate) struct Selection {
+    pub head_heights: Vec<u64>,
+    /// Selects the checkpoints from this number on.
+    pub first_checkpoint: Option<u64>,
+}
+
+/// Like [`verify_backup`], and keeps what `selection` names.
 pub(crate) fn execute_backup(
     archive: &Archive,
     genesis: &Arc<Genesis>,
-    heights: &[u64],
+    selection: &Selection,
     report_progress: Progress<'_>,
 ) -> Result<ExecutedBackup> {
     let (manifest, region) = (&archive.manifest, archive.region);
@@ -76,20 +85,29 @@ pub(crate) fn execute_backup(
     let (mut ledger, mut outbox) =
         (Ledger::new(genesis.clone(), region), OpenHolds::with_outcomes());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
-    let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
+    let (mut backup_heads, mut checkpoint_tree) = (BackupHeads::default(), Frontier::default());
+    let mut checkpoint_roots = BTreeMap::new();
     let mut header_hash = genesis.id();
     for entries in archive.read_files() {
         for entry in entries? {
             let block = decode_block(&entry)?;
             require_open_details(&block, entry.index, ledger.administration().protocol_version)?;
-            let Execution { header_hash: hash, checkpoints, signing_point, .. } =
-                ledger.execute(&block, &mut outbox)?;
+            let execution = ledger.execute(&block, &mut outbox)?;
+            backup_heads.record_block(&ledger, &execution);
+            let Execution { header_hash: hash, checkpoints, signing_point, .. } = execution;
+            for checkpoint in &checkpoints {
+                checkpoint_tree.push(checkpoint.compute_hash());
+                if selection.first_checkpoint.is_some_and(|it| it <= checkpoint_tree.size()) {
+                    checkpoint_roots.insert(checkpoint_tree.size(), checkpoint_tree.head().root);
+                }
+            }
             header_hash = hash;
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {
                 matcher.unmatched.insert(entry.index, hash);
-                recent_head_hashes.insert(entry.index, hash);
-                selected.extend(heights.contains(&entry.index).then_some((entry.index, hash)));
+                selected.extend(
+                    selection.head_heights.contains(&entry.index).then_some((entry.index, hash)),
+                );
                 outbox.discard_resolved(&ledger.get_first_unresolved_channel_batches());
             }
             let heads = checkpoints
@@ -98,10 +116,6 @@ pub(crate) fn execute_backup(
             let readmissions = &ledger.administration().readmissions;
             let heads =
                 heads.filter(|certified| !readmissions.is_lost_height(certified.head.height()));
-            if let Some(certified) = heads.clone().next_back() {
-                checkpointed_height = certified.head.height();
-                recent_head_hashes = recent_head_hashes.split_off(&checkpointed_height);
-            }
             let final_head =
                 final_head.iter().filter(|certified| certified.head.height() == entry.index);
             for certified in heads.chain(final_head) {
@@ -130,8 +144,8 @@ pub(crate) fn execute_backup(
     Ok(ExecutedBackup {
         verification,
         head_hashes: selected,
-        checkpointed_height,
-        recent_head_hashes,
+        heads: backup_heads,
+        checkpoint_roots,
         ledger,
         outbox,
     })

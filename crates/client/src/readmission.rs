@@ -26,6 +26,7 @@ impl Client {
     ) -> Result<EvidencePage, Error> {
         let selection = match query {
             EvidenceQuery::Statement => String::new(),
+            EvidenceQuery::Preview => "&preview=true".to_owned(),
             EvidenceQuery::Blocks(height) => format!("&last_block={height}"),
             EvidenceQuery::Outcomes(index) => format!("&first_outcome={index}"),
         };

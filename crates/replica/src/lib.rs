@@ -43,6 +43,7 @@ mod keys;
 mod limiter;
 mod log_actor;
 mod log_loader;
+pub mod log_proof;
 mod maintenance;
 mod message;
 mod mirror_actor;

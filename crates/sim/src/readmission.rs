@@ -5,7 +5,7 @@
 
 use zledger_consensus::Entry;
 use zledger_replica::readmission::{
-    EvidenceCollector, RebuildOptions, list_lost_writes, plan_readmission,
+    BackupHeads, EvidenceCollector, RebuildOptions, list_lost_writes, plan_readmission,
 };
 use zledger_replica::{create_restore_entry, decode_block};
 use zledger_state::{Ledger, MemoryOutbox};
@@ -70,6 +70,7 @@ pub(crate) struct LostRegion {
     /// The product's state after the backup's last block.
     ledger: Ledger,
     outbox: MemoryOutbox,
+    heads: BackupHeads,
     /// Each other region, and its evidence so far.
     collectors: Vec<(RegionId, EvidenceCollector)>,
     pending_query_count: usize,
@@ -258,9 +259,11 @@ impl World {
         let region = backup.region;
         let (mut ledger, mut outbox) =
             (Ledger::new(self.genesis.clone(), region), MemoryOutbox::default());
+        let mut heads = BackupHeads::default();
         for entry in backup.get_entries() {
             let block = decode_block(entry).expect("the model has decoded the entry");
-            ledger.execute(&block, &mut outbox).expect("the outbox is in memory");
+            let execution = ledger.execute(&block, &mut outbox).expect("the outbox is in memory");
+            heads.record_block(&ledger, &execution);
         }
         let request = ReadmissionRequest {
             region,
@@ -292,6 +295,7 @@ impl World {
             is_abandoned: false,
             ledger,
             outbox,
+            heads,
             collectors,
             pending_query_count: 0,
         }
@@ -325,6 +329,7 @@ impl World {
             missed_requests,
             mut ledger,
             mut outbox,
+            heads,
             collectors,
             ..
         } = lost;
@@ -343,8 +348,14 @@ impl World {
             missed_requests,
         };
         let last = entries.last().expect("the backup has a signing point");
-        match plan_readmission(&self.genesis, &mut ledger, &mut outbox, last, &collectors, &options)
-        {
+        match plan_readmission(
+            &self.genesis,
+            &mut ledger,
+            &mut outbox,
+            (last, &heads),
+            &collectors,
+            &options,
+        ) {
             Ok(rebuild) => entries.extend(rebuild),
             Err(error) => fail!(Liveness, "region {region} cannot be rebuilt: {error}"),
         }

@@ -93,6 +93,7 @@ impl Row {
 }
 
 /// All accounts of a region. Accounts are never removed.
+#[derive(Clone)]
 pub(crate) struct Accounts {
     pages: Vec<Page>,
     index: AccountIndex,

@@ -15,6 +15,7 @@ use crate::index::RowIndex;
 const MAX_SUPPLY: u64 = MAX_REGION_COUNT as u64 * Amount::MAX.get();
 
 /// A region's accounts and their totals. A method that returns a [`Reason`] has changed nothing.
+#[derive(Clone)]
 pub(crate) struct Balances {
     pub accounts: Accounts,
     pub totals: BTreeMap<Currency, Totals>,

@@ -14,7 +14,7 @@ type Lanes = [u64; LANE_COUNT];
 type MessageColumns = [Lanes; WORD_COUNT];
 
 /// A wrapping sum of 128-bit SipHash-1-3 values with the key 0.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct DigestSum {
     sum: u128,
     /// The first `pending_count` lanes are not in `sum` yet.

@@ -96,6 +96,7 @@ impl Shard {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct AccountIndex {
     shards: Vec<Shard>,
     /// Randomly seeded, because banks choose the ids. No output depends on it.

@@ -28,6 +28,7 @@ use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
 const PREFETCH_REQUEST_COUNT: usize = 128;
 
 /// The state of one region.
+#[derive(Clone)]
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain: Chain,

@@ -15,6 +15,7 @@ const MAX_OVERLAY_SIZE: usize = 64;
 type Overlay = Vec<(usize, Row)>;
 
 /// An owned page is written without an atomic operation.
+#[derive(Clone)]
 pub(crate) enum Page {
     Owned(Vec<Row>),
     /// The rows that readers hold, and the changes since.

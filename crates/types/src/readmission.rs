@@ -66,6 +66,11 @@ impl ReadmissionRecord {
     pub fn is_adopted(&self) -> bool {
         self.request.attestation.is_empty()
     }
+
+    fn get_epoch_start(&self) -> EpochStart {
+        let ReadmissionRequest { region, epoch, base, .. } = self.request;
+        EpochStart { region, epoch, base, start_height: self.start_height }
+    }
 }
 
 /// The proof of a majority's approval, by which a region records a request without its operator.
@@ -203,6 +208,11 @@ impl Readmissions {
         self.records.iter().rfind(|record| record.request.region == region)
     }
 
+    /// Returns the public part of that record.
+    pub fn find_epoch_start(&self, region: RegionId) -> Option<EpochStart> {
+        self.find_latest(region).map(ReadmissionRecord::get_epoch_start)
+    }
+
     /// Returns the only epoch of `region` whose heads can become recorded heads.
     pub fn get_epoch(&self, region: RegionId) -> u32 {
         self.find_latest(region).map_or(0, |record| record.request.epoch)
@@ -260,10 +270,7 @@ impl Readmissions {
 
     /// Returns what a head states, or `None` if there was no readmission.
     pub fn summarize(&self) -> Option<Box<ReadmissionSummary>> {
-        let epochs = self.records.iter().map(|record| {
-            let ReadmissionRequest { region, epoch, base, .. } = record.request;
-            EpochStart { region, epoch, base, start_height: record.start_height }
-        });
+        let epochs = self.records.iter().map(ReadmissionRecord::get_epoch_start);
         (!self.records.is_empty()).then(|| {
             Box::new(ReadmissionSummary {
                 epochs: epochs.collect(),

@@ -8,10 +8,12 @@ use futures_util::future::try_join_all;
 use zledger_client::{Client, api};
 use zledger_replica::readmission::EvidenceCollector;
 use zledger_state::Ledger;
+use zledger_types::service::EvidenceQuery;
 use zledger_types::{
-    BankId, Genesis, LostWrite, ReadmissionRequest, RegionId, TreeHead, is_approval_majority,
+    BankId, Genesis, LostWrite, ReadmissionRequest, RegionId, is_approval_majority,
 };
 
+use super::parse_request;
 use crate::Archive;
 
 /// A region adopts a request within about two seconds of a majority's approval.
@@ -79,20 +81,15 @@ impl<'a> Peers<'a> {
     pub async fn list_missed_requests(&self, backup: &Ledger) -> Result<Vec<ReadmissionRequest>> {
         let mut missed = BTreeMap::new();
         for (name, requests) in self.read_requests().await? {
-            for api::ReadmissionRequest { region, epoch, base_height, base_root, attestation } in
-                requests
-            {
-                let is_relevant = region == name
-                    || !attestation.is_empty()
-                        && self.skipped_names.iter().any(|it| region == it.as_str());
-                let region =
-                    self.genesis.find_region(&region).context("a request names no region")?;
-                if is_relevant && epoch > backup.administration().readmissions.get_epoch(region) {
-                    let base = TreeHead { size: base_height, root: base_root.parse()? };
-                    missed.insert(
-                        (region, epoch),
-                        ReadmissionRequest { region, epoch, base, attestation },
-                    );
+            for request in requests {
+                let is_relevant = request.region == name
+                    || !request.attestation.is_empty()
+                        && self.skipped_names.iter().any(|it| request.region == it.as_str());
+                let region = self.genesis.find_region(&request.region);
+                let region = region.context("a request names no region")?;
+                let known_epoch = backup.administration().readmissions.get_epoch(region);
+                if is_relevant && request.epoch > known_epoch {
+                    missed.insert((region, request.epoch), parse_request(region, request)?);
                 }
             }
         }
@@ -136,17 +133,32 @@ impl<'a> Peers<'a> {
         }
     }
 
-    /// Reads all that each peer has consumed beyond `backup`.
-    pub async fn collect_evidence(&self, backup: &Ledger) -> Result<Vec<EvidenceCollector>> {
+    /// Returns the height of the highest head of the backup's region that any peer has.
+    pub async fn read_seen_height(&self) -> Result<u64> {
+        let heads = try_join_all(self.list_names().map(|it| self.client.list_recorded_heads(it)));
+        let heads = heads.await?.into_iter().flatten();
+        let own = heads.filter(|head| head.region == self.archive.manifest.region.as_str());
+        Ok(own.map(|head| head.blocks.size).max().unwrap_or(0))
+    }
+
+    /// Reads all that each peer has consumed beyond `backup`, into a result of `create_collector`.
+    pub async fn collect_evidence(
+        &self,
+        backup: &Ledger,
+        create_collector: fn(&Ledger, RegionId) -> EvidenceCollector,
+    ) -> Result<Vec<EvidenceCollector>> {
         let read_peer = async |&peer: &RegionId| {
             let (mut collector, name) =
-                (EvidenceCollector::new(backup, peer), self.genesis.get_region_name(peer));
+                (create_collector(backup, peer), self.genesis.get_region_name(peer));
             while let Some(query) = collector.get_next_query() {
                 let region = &self.archive.manifest.region;
                 let page = self.client.read_channel_evidence(name, region, query).await;
-                collector.add_page(
-                    page.map_err(|error| anyhow!("cannot read the evidence of {name}: {error}"))?,
-                )?;
+                collector.add_page(page.map_err(|error| {
+                    let is_unsupported = query == EvidenceQuery::Preview
+                        && error.get_problem().is_some_and(|problem| problem.status == 400);
+                    let remedy = if is_unsupported { "; upgrade its replicas first" } else { "" };
+                    anyhow!("cannot read the evidence of {name}: {error}{remedy}")
+                })?)?;
             }
             Ok(collector)
         };

@@ -233,3 +233,21 @@ fn archived_log_extends_only_a_backup_that_reaches_its_local_part() {
     copy_log(&mut archive).unwrap();
     assert!(archive.read_files().flat_map(Result::unwrap).eq(entries));
 }
+
+#[test]
+fn manifest_marks_the_blocks_that_no_disk_knows_to_be_committed() {
+    let directory = tempfile::tempdir().unwrap();
+    for (commit_index, expected) in [(2, Some(2)), (1, Some(2)), (3, Some(3)), (4, None)] {
+        let mut archive = open_archive(directory.path()).unwrap();
+        Host::create(&[1, 1, 1, 1], commit_index).copy_to(&mut archive).unwrap();
+        assert_eq!(crate::Manifest::load(directory.path()).unwrap().committed_height, expected);
+
+        archive.omit_uncommitted_blocks(2);
+        let last_height = if expected == Some(2) { 2 } else { 4 };
+        assert_eq!(archive.read_last_entry().unwrap().unwrap().index, last_height);
+        assert_eq!(
+            archive.read_files().map(|it| it.unwrap().len() as u64).sum::<u64>(),
+            last_height
+        );
+    }
+}

@@ -238,7 +238,7 @@ fn restore(
     let (genesis, signer) = zledger_server::load_identity(config)?;
     let options = RestoreOptions { config, moves_aside, index_secret: rand::random() };
     let report =
-        restore_backup(&Archive::open(directory, &genesis)?, &genesis, &signer, options, progress)?;
+        restore_backup(Archive::open(directory, &genesis)?, &genesis, &signer, options, progress)?;
     let mut text = format!("restored {}\n", format_verification(&report.verification));
     if let Some(path) = &report.previous_directory {
         text += &format!("the former data directory is now {}\n", path.display());

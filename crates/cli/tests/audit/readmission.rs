@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zledger_backup::{Archive, RequestOptions, copy_from_cluster, request_readmission};
-use zledger_types::{Alarm, AlarmKind, Command, Control};
+use zledger_types::{Alarm, AlarmKind, Command, Control, Request};
 
 use crate::history::{Chain, SG, activate_version_4, create_genesis, execute_edited_rounds};
 use crate::servers::Servers;
 
-/// Returns chains with `round_count` checkpoints. The time of checkpoint 3 is increased by `delay_ms`.
+/// Returns chains with `round_count` checkpoints and no transfer. The time of checkpoint 3 is increased by `delay_ms`.
 fn execute_history(round_count: u8, delay_ms: u64) -> Vec<Chain> {
     execute_edited_rounds(create_genesis(1), round_count, |_, round, block| {
+        block.requests.retain(|request| !matches!(request, Request::Transfer(_)));
         activate_version_4(round, block);
         if let (3, Some(Command::Control(Control::WriteGlobalLog { entries, .. }))) =
             (round, block.commands.first_mut())
@@ -40,13 +41,14 @@ fn request_from_backup(checkpoint_count: u8, peer_chains: &[Chain]) -> anyhow::R
         });
     }
     let options = RequestOptions {
+        operator: Default::default(),
         attestation: "The hosts are destroyed".into(),
         skipped_regions: Vec::new(),
         other_backups: Vec::new(),
     };
     let replica_urls = BTreeMap::new();
     let request =
-        request_readmission(&archive, &genesis, &client, &replica_urls, options, &|_, _| {});
+        request_readmission(archive, &genesis, &client, &replica_urls, options, &|_, _| {});
     let result = servers.runtime.block_on(request);
     assert_eq!(directory.join("readmission-request.json").exists(), result.is_ok(), "{result:?}");
     result.map(drop)
@@ -54,14 +56,13 @@ fn request_from_backup(checkpoint_count: u8, peer_chains: &[Chain]) -> anyhow::R
 
 #[test]
 fn backup_with_a_replaced_checkpoint_is_refused() {
-    for (backup_count, peer_count) in [(3, 3), (3, 5), (4, 5)] {
+    for (backup_count, peer_count) in [(3_u8, 3), (3, 5), (4, 5), (5, 3)] {
+        let number = backup_count.min(peer_count);
         let peer_chains = execute_history(peer_count, 1);
         let error = request_from_backup(backup_count, &peer_chains[1..]).unwrap_err();
         assert_eq!(
             error.to_string(),
-            format!(
-                "the backup and fra disagree on checkpoint {backup_count}; use an earlier backup"
-            )
+            format!("the backup and fra disagree on checkpoint {number}; use an earlier backup")
         );
     }
 }

@@ -19,10 +19,10 @@ use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_replica::LogPage;
 use zledger_types::encoding::Format;
 use zledger_types::service::{
-    Acknowledgement, AuditRecord, BankReport, ChannelTraffic, EvidencePage, FeedPage, FlowReport,
-    HoldPeriod, ListPage, ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode,
-    RemoteAccount, ReplicaStatus, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    Status, StorageStatus, TransferRecord,
+    Acknowledgement, AuditRecord, BankReport, ChannelStatement, EvidencePage, EvidenceQuery,
+    FeedPage, FlowReport, HoldPeriod, ListPage, ListQuery, PublishedCheckpoint, PublishedProof,
+    ReceiptMode, RemoteAccount, ReplicaStatus, ServiceError, StatementCursor, StatementPage,
+    StatementQuery, Status, StorageStatus, TransferRecord,
 };
 use zledger_types::*;
 
@@ -150,17 +150,28 @@ impl Backend for ChainBackend {
         Ok(LogPage(entries).encode())
     }
 
-    /// Serves one page without traffic or recorded heads.
-    async fn read_channel_evidence(
-        &self,
-        _: RegionId,
-        _: zledger_types::service::EvidenceQuery,
-    ) -> Answer<EvidencePage> {
-        Ok(EvidencePage::Blocks(ChannelTraffic { first_height: 1, ..Default::default() }))
+    /// Serves the evidence of a chain without traffic.
+    async fn read_channel_evidence(&self, _: RegionId, _: EvidenceQuery) -> Answer<EvidencePage> {
+        let (chain, mut cut) = (&self.lock_served().chain, Cut::new(NAMES.len()));
+        cut.raise_head(chain.head.as_ref().unwrap());
+        Ok(EvidencePage::Statement(Box::new(ChannelStatement {
+            cut,
+            members: MemberHistory::clone(&chain.genesis.get_member_history()),
+            known_height: 0,
+            delivered_hold_batches: 0,
+            received_outcomes: Default::default(),
+            sendable_count: 0,
+            streamed_count: 0,
+            final_count: 0,
+            alarm_epoch: 0,
+        })))
     }
 
-    async fn read_recorded_heads(&self) -> Answer<zledger_types::Cut> {
-        refuse_request()
+    async fn read_recorded_heads(&self) -> Answer<Cut> {
+        match self.lock_served().serves_readmission {
+            true => Ok(Cut::new(NAMES.len())),
+            false => refuse_request(),
+        }
     }
 
     fn get_leader(&self) -> Option<u8> {

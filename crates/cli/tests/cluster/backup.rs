@@ -8,6 +8,7 @@ mod declared_loss;
 pub mod drill;
 mod evidence;
 pub mod follow;
+mod log_proof;
 mod members;
 mod receipts;
 mod surviving_disks;

@@ -27,7 +27,7 @@ use crate::{
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct ChannelQuery {
-    /// The lost region, whose readmission this region has approved.
+    /// The lost region.
     #[param(value_type = String)]
     region: api::RegionName,
     /// Selects the traffic in a run of blocks that ends at this height.
@@ -35,6 +35,8 @@ pub(crate) struct ChannelQuery {
     last_block: Option<u64>,
     /// Selects this region's outcome batches from this index on.
     first_outcome: Option<u64>,
+    /// Whether the statement may precede the approval of a readmission, and so can still change.
+    preview: Option<bool>,
 }
 
 /// Reads one page of what this region knows of its channels with a lost region. Without a
@@ -54,6 +56,7 @@ pub(crate) async fn read_channel_evidence<B: Backend>(
     check_role(principal, Operation::BackUp)?;
     let region = service.create_validator(principal).require_peer("region", query.region)?;
     let query = match (query.last_block, query.first_outcome) {
+        (None, None) if query.preview == Some(true) => EvidenceQuery::Preview,
         (None, None) => EvidenceQuery::Statement,
         (None, Some(index)) => EvidenceQuery::Outcomes(index),
         (Some(height @ 1..), None) => EvidenceQuery::Blocks(height),

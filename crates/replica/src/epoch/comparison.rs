@@ -6,6 +6,7 @@ use zledger_consensus::LogPosition;
 use zledger_types::MemberSet;
 
 use super::{PeerEvidence, RecoveryStep, ReplicaReport};
+use crate::log_proof::LogEnd;
 
 /// The evidence against a log, as texts for the operator.
 #[derive(Default)]
@@ -16,6 +17,8 @@ pub(super) struct Findings {
     pub host_losses: Vec<String>,
     /// What other regions know of such blocks.
     pub peer_losses: Vec<String>,
+    /// The reasons why no option makes the log usable.
+    pub refusals: Vec<String>,
     pub lost_sets: Vec<MemberSet>,
 }
 
@@ -33,7 +36,9 @@ pub(super) fn create_query(
     };
     RecoveryStep::Report {
         heights: reports.values().flat_map(list_heights).collect(),
-        block_trees: peers.iter().map(|peer| peer.block_tree).collect(),
+        block_trees: (peers.iter().map(|peer| peer.block_tree))
+            .chain(peers.iter().filter_map(|peer| Some(peer.epochs.approved?.base)))
+            .collect(),
     }
 }
 
@@ -60,7 +65,7 @@ pub(super) fn compare_log(
             .filter(|it| it.term != recorded_term || is_other_cluster(it.creation_time_ms));
         let lost_height = lost_entry.map(|it| it.index);
         if let Some(height) =
-            lost_height.max(Some(report.recorded_height).filter(|&it| it > base_height))
+            lost_height.max(Some(report.recorded_height.0).filter(|&it| it > base_height))
         {
             findings.host_losses.push(format!(
                 "replica {replica} has recorded height {height} as committed; {}",
@@ -74,11 +79,23 @@ pub(super) fn compare_log(
             }
         }
     }
+    let log = LogEnd { height: base_height, epoch_start: source.recorded_height.1 };
     for (peer, is_contained) in peers.iter().zip(&source.are_trees_contained) {
         let (name, height) = (&peer.region, peer.block_tree.size);
-        if height > base_height || *is_contained == Some(false) {
-            let absence = describe_absence(height);
-            findings.peer_losses.push(format!("{name} has seen height {height}; {absence}"));
+        findings.refusals.extend(peer.epochs.verify_log(log, name).err());
+        match is_contained {
+            // The other regions keep the heads that a readmission has given up.
+            _ if peer.epochs.get_head_epoch() < log.epoch_start.map_or(0, |it| it.epoch) => {}
+            Some(true) => {}
+            None if height <= base_height => findings.refusals.push(format!(
+                "{name} has seen height {height}, and replica {} has not compared its uncommitted \
+                 blocks with that. Repeat the command, with this release on the replica",
+                source.address.1
+            )),
+            _ => {
+                let absence = describe_absence(height);
+                findings.peer_losses.push(format!("{name} has seen height {height}; {absence}"));
+            }
         }
         for set in peer.member_sets.iter().filter(|set| is_set_lost(set, source)) {
             findings.peer_losses.push(format!("{name} has {}", describe_set(set)));

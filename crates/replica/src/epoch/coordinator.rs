@@ -20,6 +20,7 @@ use zledger_types::{
 
 use super::comparison::{Findings, compare_log, create_query};
 use super::{EpochRecord, RecoveryStep, ReplicaReport, validate_statement};
+use crate::log_proof::EpochEvidence;
 
 /// The connections to the replicas of the region.
 pub trait RecoveryTransport {
@@ -64,6 +65,8 @@ pub struct PeerEvidence {
     pub region: String,
     /// The blocks of the highest head, or the empty tree.
     pub block_tree: TreeHead,
+    /// The readmissions.
+    pub epochs: EpochEvidence,
     /// The member sets.
     pub member_sets: Vec<MemberSet>,
 }
@@ -239,7 +242,7 @@ async fn plan_recovery(
     let members = members.chain(source.log.voter_groups.iter().flatten()).copied();
     let members = BTreeSet::from_iter(members.chain([selection.source]));
 
-    let mut problems = Vec::new();
+    let mut problems = findings.refusals.clone();
     if source.has_partial_rebuild {
         problems.push(format!(
             "the log of replica {} ends within the rebuild blocks of a readmission. Repeat the \
@@ -271,7 +274,8 @@ async fn plan_recovery(
             )),
             Some(_) if findings.conflicting_replicas.contains(&replica) => problems.push(format!(
                 "replica {replica} has committed blocks that the selected log of replica {} lacks; \
-                 replace the data directory of one, with a backup from the other's disk",
+                 replace the data directory of one, with a backup from the other's disk. If they \
+                 have different rebuilds of a readmission, restore each host from the last one",
                 selection.source
             )),
             Some(_) => {}

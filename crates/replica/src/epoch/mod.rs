@@ -19,8 +19,8 @@ use zledger_merkle::hash_leaf;
 use zledger_storage::Disk;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    AdminAction, CredentialId, Hash, MemberSet, ProtocolVersion, PublicKey, RegionId, Request,
-    TransferId, TreeHead,
+    AdminAction, CredentialId, Extended, Hash, MemberSet, ProtocolVersion, PublicKey, RegionId,
+    Request, TransferId, TreeHead,
 };
 
 use crate::CommittedEntry;
@@ -194,8 +194,9 @@ pub struct ReplicaReport {
     pub epoch_time_ms: u64,
     /// The commit index beside its signing key.
     pub recorded_commit: Option<CommittedEntry>,
-    /// The commit index in its data directory, which can outlive the end of the log.
-    pub recorded_height: u64,
+    /// The commit index in its data directory, which can outlive the end of the log. For a
+    /// [`RecoveryStep::Report`] with heights, the extension has the log's last readmission.
+    pub recorded_height: Extended<zledger_types::EpochStart>,
     /// The member sets beside its signing key.
     pub recorded_sets: Vec<MemberSet>,
     /// Its signing keys.
@@ -212,7 +213,7 @@ pub struct ReplicaReport {
     pub has_partial_rebuild: bool,
     /// The term at each selected height, or 0 beyond the end of the log.
     pub terms: Vec<u64>,
-    /// Whether the chain has each selected tree, or `None` if it is not executed that far.
+    /// Whether the log has each selected tree, or `None` if it is not stored that far.
     pub are_trees_contained: Vec<Option<bool>>,
 }
 
@@ -220,6 +221,6 @@ impl Format for ReplicaReport {
     const TAG: Tag = Tag::ReplicaReport;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V4
+        self.recorded_height.1.map_or(ProtocolVersion::V4, |_| ProtocolVersion::V5)
     }
 }

@@ -3,14 +3,13 @@
 use std::io;
 
 use zledger_state::Outbox;
-use zledger_types::encoding::Format;
 use zledger_types::view::{ClosureState, RegionView};
-use zledger_types::{OutcomeBatch, RebuildStep, RegionId, Stream};
+use zledger_types::{RebuildStep, RegionId};
 
 use super::{BlockBuilder, EvidenceCollector, require, require_agreement};
 
 /// Fails if the backup, whose state is `base`, has taken part in a closure after its own alarm.
-pub fn require_no_closure(base: &RegionView) -> io::Result<()> {
+fn require_no_closure(base: &RegionView) -> io::Result<()> {
     let has_alarm = base.peers[base.membership.region.index()].alarm.is_some();
     let has_closure = base.channels.iter().any(|it| it.closure != ClosureState::default());
     require(!(has_alarm && has_closure), || {
@@ -49,36 +48,6 @@ pub(super) fn abandon_undecided_holds(
         let count = channel.cancellations.sendable_count;
         if count > decided_count {
             builder.push_step(RebuildStep::AbandonHolds(peer, count))?;
-        }
-    }
-    Ok(())
-}
-
-/// Fails unless the decisions in the backup equal the endings that the peer has given those holds.
-pub(super) fn check_base_decisions(
-    builder: &mut BlockBuilder<'_, impl Outbox>,
-    evidence: &EvidenceCollector,
-    base: &RegionView,
-) -> io::Result<()> {
-    let (peer, decided_count) = (evidence.peer, evidence.base.decided_count);
-    // The backup itself has recorded the endings below this.
-    let side = base.foreign_heads.get_channel(peer, base.membership.region);
-    let start = evidence.get_statement().streamed_count.max(side.map_or(0, |it| it.resolved_count));
-    if !(start..decided_count).any(|sequence| evidence.find_final_outcome(sequence).is_some()) {
-        return Ok(());
-    }
-    builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Outcomes))?;
-    for index in (0..builder.ledger.summarize_channel(peer).outcomes.size).rev() {
-        let bytes = builder.outbox.read_channel_batch(peer, Stream::Outcomes, index)?;
-        let decisions = OutcomeBatch::decode(&bytes)?;
-        for sequence in decisions.first_sequence.max(start)..decisions.get_end().min(decided_count)
-        {
-            let expected = evidence.find_final_outcome(sequence);
-            let is_equal = expected.is_none_or(|it| it == decisions.find_refusal(sequence));
-            require_agreement(is_equal, peer, &format!("the outcome of its hold {sequence}"))?;
-        }
-        if decisions.first_sequence <= start {
-            break;
         }
     }
     Ok(())

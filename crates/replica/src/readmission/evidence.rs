@@ -11,7 +11,7 @@ use zledger_types::service::{ChannelStatement, ChannelTraffic, EvidencePage, Evi
 use zledger_types::view::PeerView;
 use zledger_types::{
     AccountId, CertifiedHead, ChannelSummary, Currency, Flows, Genesis, Hash, Head, HoldBatch,
-    Membership, NumberedHold, OutcomeBatch, ReadmissionRequest, Reason, RegionId, Tally,
+    Membership, NumberedHold, OutcomeBatch, ReadmissionRequest, Reason, RegionId, Tally, Transfer,
 };
 
 use super::require;
@@ -22,8 +22,12 @@ pub struct EvidenceCollector {
     pub(super) peer: RegionId,
     /// The backup's cursors.
     pub(super) base: PeerView,
-    /// The number of holds in the backup's tree for the peer.
-    base_sendable_count: u64,
+    /// Whether the evidence precedes the approval.
+    is_preview: bool,
+    /// The number of the backup's holds for the peer before the first that has not ended.
+    pub(super) base_resolved_count: u64,
+    /// The number of the backup's outcomes that it knows the peer to have applied.
+    pub(super) base_applied_count: u64,
     base_flows: BTreeMap<Currency, Flows>,
     base_height: u64,
     base_epoch: u32,
@@ -35,10 +39,12 @@ pub struct EvidenceCollector {
     sent_holds: VecDeque<(NumberedHold, u64)>,
     /// The height and hash of the last heads that the peer has recorded up to `base_height`.
     base_heads: Vec<(u64, Hash)>,
-    /// The channel batches that the peer has applied, and that are not in the backup's tree.
+    /// The channel batches that the peer has applied, and that end above `base_resolved_count`.
     pub(super) received_holds: VecDeque<HoldBatch>,
     /// The channel batches that the peer has applied, and that end above `base.decided_count`.
     pub(super) received_outcomes: VecDeque<OutcomeBatch>,
+    /// Those that start below `base.decided_count`, and end above `base_applied_count`.
+    pub(super) base_outcomes: VecDeque<OutcomeBatch>,
     /// The peer's channel batches that the backup has not applied.
     pub(super) sent_outcomes: Vec<OutcomeBatch>,
     /// The reasons of the peer's cancelled holds that no applied channel batch has refused.
@@ -55,10 +61,15 @@ impl EvidenceCollector {
     /// `ledger` is the state at the end of the backup.
     pub fn new(ledger: &Ledger, peer: RegionId) -> Self {
         let view = ledger.get_view();
+        let resolved_count = view.peers[peer.index()].resolved_count;
+        let side = view.foreign_heads.get_channel(peer, view.membership.region);
         Self {
             peer,
             base: view.peers[peer.index()].clone(),
-            base_sendable_count: view.channels[peer.index()].cancellations.sendable_count,
+            is_preview: false,
+            base_resolved_count: (view.channels[peer.index()].closure)
+                .get_resolved_prefix(resolved_count),
+            base_applied_count: side.map_or(0, |side| side.resolved_count),
             base_flows: view.channels[peer.index()].flows.clone(),
             base_height: view.height,
             base_epoch: view.administration.readmissions.get_epoch(view.membership.region),
@@ -69,6 +80,7 @@ impl EvidenceCollector {
             base_heads: Vec::new(),
             received_holds: VecDeque::new(),
             received_outcomes: VecDeque::new(),
+            base_outcomes: VecDeque::new(),
             sent_outcomes: Vec::new(),
             cancellations: BTreeMap::new(),
             final_outcomes: BTreeMap::new(),
@@ -77,9 +89,21 @@ impl EvidenceCollector {
         }
     }
 
+    /// Like [`Self::new`], for a request that is not approved yet. A plan from this evidence only
+    /// shows that a rebuild is possible, because the peer's cursors can still move.
+    pub fn create_preview(ledger: &Ledger, peer: RegionId) -> Self {
+        Self { is_preview: true, ..Self::new(ledger, peer) }
+    }
+
     /// Returns the next query for the peer, or `None` once the evidence is complete.
     pub fn get_next_query(&self) -> Option<EvidenceQuery> {
-        let Some(statement) = &self.statement else { return Some(EvidenceQuery::Statement) };
+        let Some(statement) = &self.statement else {
+            return Some(if self.is_preview {
+                EvidenceQuery::Preview
+            } else {
+                EvidenceQuery::Statement
+            });
+        };
         let summary = self.get_summary();
         let first_sent = self
             .sent_holds
@@ -87,12 +111,12 @@ impl EvidenceCollector {
             .map_or(statement.sendable_count, |sent_hold| sent_hold.0.sequence);
         let first_hold =
             self.received_holds.front().map(|channel_batch| channel_batch.first_sequence);
-        let first_outcome =
-            self.received_outcomes.front().map(|channel_batch| channel_batch.first_sequence);
-        if first_sent.max(first_outcome.unwrap_or(statement.streamed_count))
-            > self.base.decided_count
+        let first_outcome = self.base_outcomes.front().or(self.received_outcomes.front());
+        let first_outcome = first_outcome.map_or(statement.streamed_count, |it| it.first_sequence);
+        if first_sent > self.base.decided_count
+            || first_outcome > self.base_applied_count.min(self.base.decided_count)
             || self.final_count < statement.final_count
-            || first_hold.unwrap_or(summary.decided_count) > self.base_sendable_count
+            || first_hold.unwrap_or(summary.decided_count) > self.base_resolved_count
             || self.base_heads.is_empty() && self.find_lost_head().is_some() && self.next_height > 0
         {
             return Some(EvidenceQuery::Blocks(self.next_height));
@@ -104,9 +128,10 @@ impl EvidenceCollector {
     /// Takes the answer to [`Self::get_next_query`].
     pub fn add_page(&mut self, page: EvidencePage) -> io::Result<()> {
         match (self.get_next_query(), page) {
-            (Some(EvidenceQuery::Statement), EvidencePage::Statement(statement))
-                if statement.cut.get_channel(self.peer, self.membership.region).is_some() =>
-            {
+            (
+                Some(EvidenceQuery::Statement | EvidenceQuery::Preview),
+                EvidencePage::Statement(statement),
+            ) if statement.cut.get_channel(self.peer, self.membership.region).is_some() => {
                 self.next_height = statement.cut.get_height(self.peer);
                 let head = statement.cut.get_head(self.membership.region);
                 self.add_heads(head.map(|head| (head.height(), head.compute_hash())));
@@ -117,10 +142,11 @@ impl EvidenceCollector {
             {
                 self.add_traffic(traffic);
             }
-            (Some(EvidenceQuery::Outcomes(_)), EvidencePage::Outcomes(channel_batches))
+            (Some(EvidenceQuery::Outcomes(index)), EvidencePage::Outcomes(channel_batches))
                 if !channel_batches.is_empty() =>
             {
-                self.sent_outcomes.extend(channel_batches);
+                let count = self.get_summary().outcomes.size - index;
+                self.sent_outcomes.extend(channel_batches.into_iter().take(count as usize));
             }
             (query, _) => {
                 let message = format!("region {} gave an invalid answer to {query:?}", self.peer);
@@ -132,7 +158,7 @@ impl EvidenceCollector {
 
     /// The height and hash of the last heads that the peer has recorded at heights of the backup.
     /// A backup without one of them is a fork of the chain that the peer has followed.
-    pub fn get_base_heads(&self) -> &[(u64, Hash)] {
+    pub(super) fn get_base_heads(&self) -> &[(u64, Hash)] {
         &self.base_heads
     }
 
@@ -200,6 +226,24 @@ impl EvidenceCollector {
         self.sent_holds.range(start..).take_while(move |sent| sent.0.sequence < sequences.end)
     }
 
+    /// Returns the peer's copy of the hold `sequence`, which the backup has not resolved, with the
+    /// reason of its cancellation. It is `None` if the peer has not decided the hold.
+    pub(super) fn find_received_hold(&self, sequence: u64) -> Option<(&Transfer, Option<Reason>)> {
+        let count = self.received_holds.partition_point(|it| it.first_sequence <= sequence);
+        let channel_batch = &self.received_holds[count.checked_sub(1)?];
+        let offset = sequence - channel_batch.first_sequence;
+        let cancellation = channel_batch.mask.as_ref().and_then(|mask| mask.get_reason(offset));
+        Some((channel_batch.transfers.get(offset as usize)?, cancellation))
+    }
+
+    /// Returns the refusal that the peer has given its hold `sequence`, which the backup has
+    /// decided, if the hold has ended there.
+    pub(super) fn find_applied_outcome(&self, sequence: u64) -> Option<Option<Reason>> {
+        let index = self.base_outcomes.partition_point(|it| it.get_end() <= sequence);
+        let outcomes = self.base_outcomes.get(index).filter(|it| it.first_sequence <= sequence);
+        outcomes.map(|it| it.find_refusal(sequence)).or_else(|| self.find_final_outcome(sequence))
+    }
+
     /// Returns the reason why the peer refused the hold `sequence`, which the backup has not resolved.
     pub(super) fn find_refusal(&self, sequence: u64) -> Option<Reason> {
         let index =
@@ -236,7 +280,9 @@ impl EvidenceCollector {
             let is_new = history.insert(endorsed).map_err(io::Error::other)?;
             require(!is_new || endorsed.set.region != request.region, || {
                 let number = endorsed.set.number;
-                format!("the backup lacks member set {number} of its region, which {name} has")
+                format!(
+                    "the backup lacks member set {number} of its region, which {name} has; use a later one"
+                )
             })?;
         }
         let genesis = genesis.with_member_history(history);
@@ -249,7 +295,7 @@ impl EvidenceCollector {
         })?;
         let approved =
             self.get_head().find_epoch_start(request.region).map(|start| (start.epoch, start.base));
-        require(approved == Some((request.epoch, request.base)), || {
+        require(self.is_preview || approved == Some((request.epoch, request.base)), || {
             format!(
                 "the last request that {name} has approved is not that of epoch {} with base height {}",
                 request.epoch, request.base.size
@@ -285,12 +331,18 @@ impl EvidenceCollector {
         holds
             .filter(|channel_batch| {
                 channel_batch.first_sequence + channel_batch.transfers.len() as u64
-                    > self.base_sendable_count
+                    > self.base_resolved_count
             })
             .for_each(|channel_batch| self.received_holds.push_front(channel_batch));
-        let outcomes = traffic.received_outcomes.into_iter().rev();
-        outcomes
-            .filter(|channel_batch| channel_batch.get_end() > undecided.start)
-            .for_each(|channel_batch| self.received_outcomes.push_front(channel_batch));
+        for outcomes in traffic.received_outcomes.into_iter().rev() {
+            if outcomes.first_sequence < undecided.start
+                && outcomes.get_end() > self.base_applied_count
+            {
+                self.base_outcomes.push_front(outcomes.clone());
+            }
+            if outcomes.get_end() > undecided.start {
+                self.received_outcomes.push_front(outcomes);
+            }
+        }
     }
 }

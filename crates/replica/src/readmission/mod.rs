@@ -5,6 +5,7 @@
 //! [restore entry](crate::create_restore_entry) to the backup's log on every host.
 
 mod builder;
+mod comparison;
 mod endings;
 mod evidence;
 mod funding;
@@ -26,7 +27,7 @@ use zledger_types::{
 };
 
 use self::builder::BlockBuilder;
-pub use self::endings::require_no_closure;
+pub use self::comparison::{BackupHeads, require_common_prefix};
 pub use self::evidence::EvidenceCollector;
 use self::funding::Advances;
 use self::incoming::LostDecisions;
@@ -65,14 +66,14 @@ pub fn list_indeterminate_holds(
     peers.iter().flat_map(|evidence| ProvenCredits::new(evidence, peers).list_indeterminate_holds())
 }
 
-/// Executes the rebuild blocks on `ledger` and `outbox`, which are at `last`, the end of a backup.
-/// Returns their log entries. `peers` has the complete evidence of each other region, except those
-/// that all of `peers` have stopped.
+/// Executes the rebuild blocks on `ledger` and `outbox`, which are at `last`, the end of the backup
+/// with `heads`. Returns their log entries. `peers` has the complete evidence of each other region,
+/// except those that all of `peers` have stopped. It fails if the backup contradicts any evidence.
 pub fn plan_readmission(
     genesis: &Genesis,
     ledger: &mut Ledger,
     outbox: &mut impl Outbox,
-    last: &Entry,
+    (last, heads): (&Entry, &BackupHeads),
     peers: &[EvidenceCollector],
     options: &RebuildOptions,
 ) -> io::Result<Vec<Entry>> {
@@ -88,6 +89,7 @@ pub fn plan_readmission(
         .map(|head| get_unix_ms(head.time_ms))
         .fold(options.time_ms, u64::min);
 
+    require_common_prefix(genesis, (ledger, heads), peers)?;
     let base = ledger.get_view();
     endings::require_base_before_closure(&base, peers)?;
     let mut builder = BlockBuilder::new(ledger, outbox);
@@ -107,15 +109,16 @@ pub fn plan_readmission(
     let mut decisions = LostDecisions::new(peers, &receipts, time_ms);
     let mut advances = Advances::new(request);
     outgoing::repeat_holds(&mut builder, peers, &mut advances, &mut decisions)?;
+    peers.iter().try_for_each(|evidence| comparison::compare_holds(&builder, evidence))?;
     decisions.repeat_remaining(&mut builder)?;
     builder.set_time(time_ms);
     let mut channel_batch_counts =
         Vec::from_iter(base.peers.iter().map(|peer| peer.delivered_hold_batches));
     for evidence in peers {
         let credits = ProvenCredits::new(evidence, peers);
-        endings::check_base_decisions(&mut builder, evidence, &base)?;
+        comparison::compare_outcomes(&mut builder, evidence)?;
         incoming::decide_unapplied_holds(&mut builder, evidence, &credits, &receipts, options)?;
-        outgoing::cancel_unsent_holds(&mut builder, evidence.peer, evidence.received_holds.iter())?;
+        outgoing::cancel_unsent_holds(&mut builder, evidence.peer, Some(evidence))?;
         channel_batch_counts[evidence.peer.index()] = evidence.get_summary().holds.size;
     }
     // A signing point closes the channel batches of all channels, so none may come earlier.

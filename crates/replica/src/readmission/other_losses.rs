@@ -75,7 +75,7 @@ pub(super) fn stop_skipped_region(
     region: RegionId,
     options: &RebuildOptions,
 ) -> io::Result<()> {
-    outgoing::cancel_unsent_holds(builder, region, [].iter())?;
+    outgoing::cancel_unsent_holds(builder, region, None)?;
     let justification = "the readmission of this region has no evidence of it".to_owned();
     push_command(builder, options, AdminAction::DeclareLoss { region, justification })
 }

@@ -1,5 +1,6 @@
 //! Rebuilds this region's holds for its peers, and ends them.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use zledger_state::Outbox;
@@ -22,41 +23,97 @@ struct Run<'a> {
     holds: Vec<(u64, &'a Transfer)>,
 }
 
-/// Splits the lost holds that a peer has received. `base_time_ms` is the backup's last Unix time.
-fn list_runs(evidence: &EvidenceCollector, base_time_ms: u64) -> Vec<Run<'_>> {
+/// Splits the lost holds that a peer has received. `base_time_ms` is the backup's last Unix time,
+/// and `starts` has the first sequence number of each channel batch.
+fn list_runs<'a>(
+    evidence: &'a EvidenceCollector,
+    base_time_ms: u64,
+    starts: &BTreeSet<u64>,
+) -> Vec<Run<'a>> {
     let (mut runs, mut reset_count, mut previous_ms) = (Vec::<Run<'_>>::new(), 0, base_time_ms);
-    for channel_batch in &evidence.received_holds {
-        let holds = (channel_batch.first_sequence..).zip(&channel_batch.transfers).enumerate();
-        for (index, hold) in holds.filter(|(_, hold)| hold.0 >= evidence.base.sent_count) {
-            let time_ms = channel_batch.get_time_ms(index);
-            reset_count += u32::from(time_ms < std::mem::replace(&mut previous_ms, time_ms));
-            match runs.last_mut().filter(|run| index > 0 && run.time_ms == time_ms) {
-                Some(run) => run.holds.push(hold),
-                None => runs.push(Run {
-                    reset_count,
-                    time_ms,
-                    evidence,
-                    starts_channel_batch: index == 0,
-                    holds: vec![hold],
-                }),
+    for (hold, time_ms) in list_received_holds(evidence, evidence.base.sent_count) {
+        reset_count += u32::from(time_ms < std::mem::replace(&mut previous_ms, time_ms));
+        let starts_channel_batch = starts.contains(&hold.0);
+        match runs.last_mut().filter(|run| !starts_channel_batch && run.time_ms == time_ms) {
+            Some(run) => run.holds.push(hold),
+            None => {
+                let holds = vec![hold];
+                runs.push(Run { reset_count, time_ms, evidence, starts_channel_batch, holds });
             }
         }
     }
     runs
 }
 
+/// Iterates over the holds that the peer has received from `first_sequence` on, with their times.
+fn list_received_holds(
+    evidence: &EvidenceCollector,
+    first_sequence: u64,
+) -> impl Iterator<Item = ((u64, &Transfer), u64)> {
+    let holds = evidence.received_holds.iter().flat_map(|channel_batch| {
+        let holds = (channel_batch.first_sequence..).zip(&channel_batch.transfers).enumerate();
+        holds.map(|(index, hold)| (hold, channel_batch.get_time_ms(index)))
+    });
+    holds.filter(move |(hold, _)| hold.0 >= first_sequence)
+}
+
+/// Returns the first sequence number of each channel batch that the backup has not closed.
+///
+/// These are the batches in the peer's chain, unless the peer's own rebuild has delivered the holds.
+/// That keeps only the number of the original batches, which is the peer's cursor in the stream. Any
+/// partition with that number then serves: full batches first, and then one for each hold.
+fn list_batch_starts(
+    builder: &BlockBuilder<'_, impl Outbox>,
+    evidence: &EvidenceCollector,
+) -> io::Result<BTreeSet<u64>> {
+    let peer = evidence.peer;
+    let channel = builder.ledger.get_view().channels.swap_remove(peer.index());
+    let closed_count = channel.cancellations.unsent_channel_batches.end;
+    let mut open =
+        HoldBatch { first_sequence: evidence.base_resolved_count, ..HoldBatch::default() };
+    if channel.resolving_index < closed_count {
+        let bytes = builder.outbox.read_channel_batch(peer, Stream::Holds, closed_count - 1)?;
+        open = HoldBatch::decode(&bytes)?;
+        open.start_next();
+    }
+    let starts = evidence.received_holds.iter().map(|channel_batch| channel_batch.first_sequence);
+    let starts = BTreeSet::from_iter(starts.filter(|&start| start >= open.first_sequence));
+    let expected_count =
+        evidence.get_statement().delivered_hold_batches.saturating_sub(closed_count);
+    let is_original = starts.len() as u64 == expected_count
+        && starts.range(open.first_sequence + 1..).all(|&it| it >= evidence.base.sent_count);
+    if is_original || evidence.get_head().get_epoch() == 0 {
+        return Ok(starts);
+    }
+    let (mut starts, end) = (BTreeSet::new(), evidence.get_summary().decided_count);
+    let version = builder.ledger.administration().protocol_version;
+    for ((sequence, transfer), time_ms) in list_received_holds(evidence, open.first_sequence) {
+        if open.is_full() || starts.len() as u64 + (end - sequence) <= expected_count {
+            open.start_next();
+        }
+        if open.transfers.is_empty() {
+            starts.insert(sequence);
+        }
+        open.push_hold(transfer, time_ms, version);
+    }
+    Ok(starts)
+}
+
 /// Repeats the holds that the peers have decided and the backup lacks, in the same channel batches
 /// and at the same times. Each follows the `decisions` that are not later.
 pub(super) fn repeat_holds(
     builder: &mut BlockBuilder<'_, impl Outbox>,
-    peers: &[EvidenceCollector],
+    all_peers: &[EvidenceCollector],
     advances: &mut Advances,
     decisions: &mut LostDecisions<'_>,
 ) -> io::Result<()> {
     let peers =
-        || peers.iter().filter(|peer| peer.get_summary().decided_count >= peer.base.sent_count);
+        all_peers.iter().filter(|peer| peer.get_summary().decided_count >= peer.base.sent_count);
     let base_time_ms = get_unix_ms(builder.ledger.time_ms());
-    let mut runs: Vec<_> = peers().flat_map(|peer| list_runs(peer, base_time_ms)).collect();
+    let mut runs = Vec::new();
+    for evidence in peers {
+        runs.extend(list_runs(evidence, base_time_ms, &list_batch_starts(builder, evidence)?));
+    }
     runs.sort_by_key(|run| (run.reset_count, run.time_ms));
     let mut previous_count = 0;
     for Run { reset_count, time_ms, evidence, starts_channel_batch, holds: lost } in runs {
@@ -74,18 +131,18 @@ pub(super) fn repeat_holds(
         let requests = advances.fund_holds(builder.ledger, &lost);
         builder.push_requests(&requests)?;
     }
-    for evidence in peers() {
+    for evidence in all_peers {
         builder.push_step(RebuildStep::CloseChannelBatch(evidence.peer, Stream::Holds))?;
     }
     Ok(())
 }
 
-/// Ends the holds outside the tree that the lost blocks did or may have cancelled: those that the
-/// peer has `received` as cancelled, and those that it never decided.
-pub(super) fn cancel_unsent_holds<'a>(
+/// Ends the holds outside the tree that the lost blocks did or may have cancelled: those that
+/// `evidence` has as cancelled, and those that the peer never decided.
+pub(super) fn cancel_unsent_holds(
     builder: &mut BlockBuilder<'_, impl Outbox>,
     peer: RegionId,
-    mut received: impl Iterator<Item = &'a HoldBatch>,
+    evidence: Option<&EvidenceCollector>,
 ) -> io::Result<()> {
     builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Holds))?;
     builder.push_control(Control::SetHeadConfirmed(peer, true))?;
@@ -93,17 +150,11 @@ pub(super) fn cancel_unsent_holds<'a>(
     for index in view.unsent_channel_batches {
         let own =
             HoldBatch::decode(&builder.outbox.read_channel_batch(peer, Stream::Holds, index)?)?;
-        let copy = received.next();
-        let is_same = |batch: &HoldBatch| {
-            (batch.first_sequence, &batch.transfers) == (own.first_sequence, &own.transfers)
-        };
-        require_agreement(copy.is_none_or(is_same), peer, "a batch of holds")?;
         let (mut cancellations, mut expiries) = (Vec::new(), Vec::new());
         for (offset, transfer) in (0..).zip(own.transfers) {
             let hold = NumberedHold { sequence: own.first_sequence + offset, transfer };
-            match copy
-                .map_or(Some(Reason::Cancelled), |batch| batch.mask.as_ref()?.get_reason(offset))
-            {
+            let copy = evidence.and_then(|it| it.find_received_hold(hold.sequence));
+            match copy.map_or(Some(Reason::Cancelled), |(_, cancellation)| cancellation) {
                 _ if view.masks.find_reason(hold.sequence).is_some() => {}
                 Some(Reason::DeadlineExpired) => expiries.push(hold),
                 Some(_) => cancellations.push(Request::Cancel(hold.into())),

@@ -20,6 +20,7 @@ struct Chain {
     signer: Signer,
     ledger: Ledger,
     outbox: MemoryOutbox,
+    heads: BackupHeads,
     /// What the chain has exchanged with the other region.
     traffic: ChannelTraffic,
 }
@@ -75,6 +76,7 @@ impl Chain {
             signer: Signer { ledger: genesis.id(), region, replica: 0, key: create_key(region) },
             ledger: Ledger::new(genesis.clone(), region),
             outbox: MemoryOutbox::default(),
+            heads: BackupHeads::default(),
             traffic: ChannelTraffic { first_height: 1, ..Default::default() },
         };
         chain.administer(AdminAction::ActivateProtocolVersion(ProtocolVersion::LATEST));
@@ -88,7 +90,9 @@ impl Chain {
     }
 
     fn execute(&mut self, block: Block) -> zledger_state::Execution {
-        self.ledger.execute(&block, &mut self.outbox).unwrap()
+        let execution = self.ledger.execute(&block, &mut self.outbox).unwrap();
+        self.heads.record_block(&self.ledger, &execution);
+        execution
     }
 
     fn submit(&mut self, request: Request) {
@@ -201,7 +205,9 @@ impl Fixture {
         let mut collector = EvidenceCollector::new(backup, FRA);
         while let Some(query) = collector.get_next_query() {
             let page = match query {
-                EvidenceQuery::Statement => EvidencePage::Statement(statement.clone().into()),
+                EvidenceQuery::Statement | EvidenceQuery::Preview => {
+                    EvidencePage::Statement(statement.clone().into())
+                }
                 EvidenceQuery::Blocks(_) => EvidencePage::Blocks(self.peer.traffic.clone()),
                 EvidenceQuery::Outcomes(_) => EvidencePage::Outcomes(outcomes.clone()),
             };
@@ -229,8 +235,11 @@ impl Fixture {
             time_ms: 2000,
             missed_requests: Vec::new(),
         };
-        let (Chain { ledger, outbox, .. }, last) = (backup, Entry::default());
-        Ok((plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options)?, peers))
+        let (Chain { ledger, outbox, heads, .. }, last) = (backup, Entry::default());
+        Ok((
+            plan_readmission(&self.genesis, ledger, outbox, (&last, heads), &peers, &options)?,
+            peers,
+        ))
     }
 
     /// Readmits `sg` from a backup with one hold of 100 on a connected link, which a signing point
@@ -397,4 +406,41 @@ fn member_set_above_the_certified_head_is_not_recorded() {
     let (_, [evidence]) = fixture.plan_rebuild(&mut backup, Some(HoldVerdict::Deliver)).unwrap();
     assert_eq!(evidence.get_statement().members.get_latest(FRA).number, 1);
     assert_eq!(backup.ledger.get_view().membership.history.get_latest(FRA).number, 0);
+}
+
+/// The backup ends with a deposed leader's block, whose hold has the amount of the committed one.
+#[test]
+fn backup_with_another_hold_than_the_peer_has_decided_is_refused() {
+    for has_signing_point in [false, true] {
+        let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+        fixture.send_lost_hold(1, 0);
+        fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+        let mut backup = Chain::new(&fixture.genesis, SG);
+        backup.submit(Request::Transfer(create_outgoing_payment(2)));
+        backup.execute(Block { is_signing_point: has_signing_point, ..Block::default() });
+        let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
+        assert!(error.contains("disagree on hold 0"), "{error}");
+    }
+}
+
+/// The backup has decided more holds than the peer has outcomes of, so their trees differ in size.
+#[test]
+fn backup_with_another_outcome_than_the_peer_has_applied_is_refused() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1), &create_payment(8, 1, 3)]);
+    let mut backup = Chain::new(&fixture.genesis, SG);
+    let account = create_account(SG, 3);
+    backup.submit(Request::OpenAccount(account, "JPY".parse().unwrap()));
+    fixture.peer.submit(Request::Transfer(create_payment(9, 1, 1)));
+    let head = fixture.peer.certify_head(0);
+    let batches = fixture.peer.outbox.get_channel_batches(SG, Stream::Holds).iter();
+    let deliveries = batches.map(|it| Command::DeliverHolds(FRA, HoldBatch::decode(it).unwrap()));
+    let record = Command::Control(Control::RecordHeads { head, dependencies: Vec::new() });
+    backup.execute(Block {
+        commands: [record].into_iter().chain(deliveries).collect(),
+        ..Block::default()
+    });
+    (0..4).for_each(|_| _ = fixture.lost.certify_head(0));
+    fixture.peer.receive(&mut fixture.lost, Some(Stream::Outcomes));
+    let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
+    assert!(error.contains("disagree on the outcome of its hold 1"), "{error}");
 }

@@ -6,7 +6,7 @@ use futures_channel::oneshot;
 use zledger_consensus::LogSource;
 use zledger_merkle::compute_tree_head;
 use zledger_types::service::ServiceError;
-use zledger_types::{CredentialId, Hash, MemberSet, TreeHead};
+use zledger_types::{CredentialId, Extended, Hash, MemberSet, TreeHead};
 
 use super::Service;
 use crate::commit_record::load_commit_index;
@@ -41,6 +41,13 @@ impl<P: Ports> Service<P> {
         let log = receiver.await.map_err(|_| self.describe_unavailability())?;
         let (context, log) = (&self.context, log.map_err(ServiceError::Unsupported)?);
         let (health, history) = (&context.health, &context.history);
+        // One more block shows whether the rebuild of a request follows its base.
+        let stored_end = history.log.get_last_index().min(log.last.index);
+        let sizes = block_trees.iter().map(|tree| tree.size).filter(|&size| size <= stored_end);
+        let tail = match sizes.max().map_or(0, |size| stored_end.min(size + 1)) {
+            height if height > history.get_height() => Some(self.execute_log_tail(height).await?),
+            _ => None,
+        };
         // It is read first, so that the view includes it.
         let executed_height = history.get_height();
         let view = history.get_view();
@@ -56,9 +63,9 @@ impl<P: Ports> Service<P> {
             _ => history.log.get_term(height),
         };
         let is_contained = |tree: &TreeHead| match tree.size {
-            // The other regions keep the heads that a readmission has given up.
-            size if view.administration.readmissions.is_lost_height(size) => Ok(Some(true)),
-            size if size > executed_height => Ok(None),
+            size if size > executed_height => {
+                Ok(tail.as_ref().and_then(|tail| tail.trees.get(&size)).map(|own| own == tree))
+            }
             size => Ok(Some(compute_tree_head(&history.files.blocks.tree, size)? == *tree)),
         };
         let executed = (executed_height, view.administration.readmissions.is_rebuilding);
@@ -87,6 +94,8 @@ impl<P: Ports> Service<P> {
             })?,
             time_ms => time_ms,
         };
+        let executed_start = view.administration.readmissions.find_epoch_start(context.region());
+        let epoch_start = tail.map_or(executed_start, |tail| tail.epoch_start);
         let chain = view.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
         Ok(ReplicaReport {
             address: (context.region(), context.replica()),
@@ -97,7 +106,7 @@ impl<P: Ports> Service<P> {
             first_block_time_ms,
             epoch_time_ms: health.get_epoch_record().map_or(0, |record| record.time_ms),
             recorded_commit: health.host_record.get_entry(),
-            recorded_height,
+            recorded_height: Extended(recorded_height, epoch_start.filter(|_| !heights.is_empty())),
             recorded_sets,
             keys: context.keys.list_public_keys(),
             executed_height,

@@ -61,20 +61,20 @@ impl<P: Ports> Service<P> {
         Ok(())
     }
 
-    /// Reads evidence about `region`. It exists from the approval of that region's readmission
-    /// until the first head of its new epoch, or a declared loss. Blocks are always served, for the
-    /// request's checks.
+    /// Reads evidence about `region`. The statement exists from the approval of that region's
+    /// readmission until the first head of its new epoch, or a declared loss.
     pub async fn read_channel_evidence(
         &self,
         region: RegionId,
         query: EvidenceQuery,
     ) -> Result<EvidencePage, ServiceError> {
         self.wait_until_current().await?;
-        if !matches!(query, EvidenceQuery::Blocks(_)) {
-            self.require_pending_approval(region)?;
-        }
         match query {
-            EvidenceQuery::Statement => self.read_channel_statement(region).await,
+            EvidenceQuery::Statement => {
+                self.require_pending_approval(region)?;
+                self.read_channel_statement(region, false).await
+            }
+            EvidenceQuery::Preview => self.read_channel_statement(region, true).await,
             EvidenceQuery::Blocks(height) => {
                 self.wait_for_size(AuditTree::Blocks, height).await?;
                 self.run_history_job(BankId::TREASURY, move |history| {
@@ -105,24 +105,31 @@ impl<P: Ports> Service<P> {
         Err(ServiceError::NotFound(cause))
     }
 
-    async fn read_channel_statement(&self, region: RegionId) -> Result<EvidencePage, ServiceError> {
+    /// If `is_preview`, it states what an approval at this moment would freeze.
+    async fn read_channel_statement(
+        &self,
+        region: RegionId,
+        is_preview: bool,
+    ) -> Result<EvidencePage, ServiceError> {
         let (own_region, history) = (self.context.region(), &self.context.history);
         let leader = Address { region: own_region, replica: self.get_leader() };
         let result = self.send_call(leader, Call::ReadCertifiedCut, LEADER_TIMEOUT_US).await?;
         self.wait_until_current().await?;
         let view = history.get_view();
-        let approval = view.administration.readmissions.find_latest(region);
+        let (readmissions, peer) = (&view.administration.readmissions, &view.peers[region.index()]);
+        let approval_height = readmissions.find_latest(region).map_or(0, |record| record.height);
         let cancellations = &view.channels[region.index()].cancellations;
         let cut = match result {
             CallResult::CertifiedCut(cut)
-                if approval
-                    .is_some_and(|approval| approval.height <= cut.get_height(own_region))
+                if approval_height <= cut.get_height(own_region)
                     && (0..).map(RegionId).zip(&view.peers).all(|(other, peer)| {
                         let channel = cut.get_channel(own_region, other);
                         channel.is_some_and(|channel| channel.is_stopped == peer.alarm.is_some())
                     })
                     && cut.get_channel(own_region, region).is_some_and(|channel| {
                         channel.holds.size == cancellations.unsent_channel_batches.start
+                            && channel.decided_count == peer.decided_count
+                            && channel.count_endings() == peer.resolved_count
                     }) =>
             {
                 cut
@@ -132,7 +139,7 @@ impl<P: Ports> Service<P> {
                 return Err(ServiceError::Unavailable(cause.to_owned()));
             }
         };
-        let (peer, files) = (&view.peers[region.index()], &history.files.peers[region.index()]);
+        let files = &history.files.peers[region.index()];
         let streamed_count = match peer.delivered_outcome_batches.checked_sub(1) {
             Some(index) => {
                 self.read_history(1, |_| history.read_outcomes(region, index))?.get_end()
@@ -150,7 +157,10 @@ impl<P: Ports> Service<P> {
             sendable_count: cancellations.sendable_count,
             streamed_count,
             final_count: peer.resolved_count - streamed_count,
-            alarm_epoch: view.administration.readmissions.find_last_alarm_epoch(region),
+            alarm_epoch: match is_preview && peer.alarm.is_some() {
+                true => readmissions.get_epoch(region).saturating_add(1),
+                false => readmissions.find_last_alarm_epoch(region),
+            },
         })))
     }
 }

@@ -12,6 +12,7 @@ mod cancellations;
 mod epoch;
 mod evidence;
 mod limits;
+mod log_tail;
 mod members;
 mod proofs;
 mod reads;

@@ -15,10 +15,10 @@ use crate::region::{Region, TestPorts, assert_waiting};
 
 const OPERATOR: CredentialId = CredentialId([0; 32]);
 
-struct Services {
-    services: BTreeMap<u8, Service<TestPorts>>,
+pub struct Services {
+    pub services: BTreeMap<u8, Service<TestPorts>>,
     /// The replicas that get no [`RecoveryStep::Start`].
-    unstarted: Vec<u8>,
+    pub unstarted: Vec<u8>,
 }
 
 impl RecoveryTransport for Services {

@@ -13,6 +13,7 @@ mod installation;
 mod limits;
 mod local_writes;
 mod log_pages;
+mod log_proof;
 mod lost_members;
 mod members;
 mod monitoring;

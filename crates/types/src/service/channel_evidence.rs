@@ -1,4 +1,4 @@
-//! What a region that has approved a readmission knows of its channels with the lost region.
+//! What a region knows of its channels with a lost region.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ use crate::{
 pub enum EvidenceQuery {
     /// The frozen cursors.
     Statement,
+    /// The present cursors, which no approval has frozen. The answer is an [`EvidencePage::Statement`].
+    Preview,
     /// The traffic in some blocks, of which this height is the last.
     Blocks(u64),
     /// The answering region's outcome batches from this index on.

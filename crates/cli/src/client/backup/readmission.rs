@@ -65,23 +65,31 @@ pub fn write_request(
     RequestArguments { directory, attestation, skipped_regions, other_backups }: RequestArguments,
     progress: Progress<'_>,
 ) -> Result<Report> {
-    let OperatorBackup { session, genesis, archive, replicas, .. } =
+    let OperatorBackup { session, genesis, archive, replicas, operator } =
         OperatorBackup::open(options, &directory)?;
     let other_backups = other_backups.iter().map(|directory| Archive::open(directory, &genesis));
     let other_backups = other_backups.collect::<Result<_>>()?;
+    let height = archive.manifest().height;
     let (request, path) = run_to_completion(request_readmission(
-        &archive,
+        archive,
         &genesis,
         &session.client,
         &replicas,
-        RequestOptions { attestation, skipped_regions, other_backups },
+        RequestOptions { operator, attestation, skipped_regions, other_backups },
         progress,
     ))?;
+    if request.base_height < height {
+        eprintln!(
+            "warning: the request leaves out the backup's blocks {} to {height}. They are not known \
+             to be committed, and another region has seen later ones",
+            request.base_height + 1
+        );
+    }
     let text = format!(
         "requested epoch {} of {} after height {}. Operators of a majority of the other regions must run\n  \
          zledger admin approve-readmission {}",
         request.epoch,
-        archive.manifest().region,
+        request.region,
         request.base_height,
         path.display()
     );
@@ -108,7 +116,7 @@ pub fn write_rebuild(
         receipts,
     };
     let report = run_to_completion(prepare_readmission(
-        &archive,
+        archive,
         &genesis,
         &session.client,
         &replicas,

@@ -10,7 +10,9 @@ use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region,
     write_unchecked_request,
 };
-use super::{assert_refusal, back_up, format_restore, recover_with_loss, start_replicas};
+use super::{
+    assert_refusal, back_up, format_recovery, format_restore, recover_with_loss, start_replicas,
+};
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 #[tokio::test]
@@ -173,6 +175,20 @@ async fn region_starts_if_readmit_is_repeated_between_the_restores() {
         }
         let report = cluster.run_json(&format!("{READMIT}{options}")).await;
         assert_eq!(report["rebuilt_hold_count"], 1);
+        cluster.run_json(&format_restore(replica)).await;
+    }
+    start_replicas(&cluster, &replicas).await;
+    let recover = format_recovery("sg", "");
+    assert_refusal(&cluster, &recover, "different rebuilds of a readmission").await;
+    for replica in &replicas {
+        assert_eq!(cluster.get_replica_status(replica).await.unwrap().epoch, 0);
+    }
+    assert_eq!(cluster.get_balances("fra:1:1").await, (110, 0));
+
+    // These hosts get equal rebuild blocks from two runs.
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&format!("{READMIT} --receipts reply.json")).await;
+    for replica in &replicas[..2] {
         cluster.run_json(&format_restore(replica)).await;
     }
     start_replicas(&cluster, &replicas).await;

@@ -11,7 +11,7 @@ use super::accepted_rollback::{
 };
 use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
-    restore_region,
+    restore_region, write_unchecked_request,
 };
 use super::{assert_refusal, back_up, restore_single_replica};
 use crate::activity::read_statement;
@@ -202,7 +202,8 @@ async fn verdict_refunds_a_hold_between_two_rolled_back_regions() {
     assert_eq!(cluster.get_balances("sg:1:1").await, (100, 0));
 
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
-    cluster.run_json(REQUEST).await;
+    assert_refusal(&cluster, REQUEST, "an alarm has stopped fra too").await;
+    write_unchecked_request(&cluster).await;
     assert_refusal(&cluster, &format!("{APPROVE} --region fra"), "an alarm has stopped fra too")
         .await;
     cluster.run_json(&format!("{APPROVE} --region va")).await;

@@ -1,0 +1,84 @@
+//! Executes uncommitted blocks on a copy of the state, so that a recovery can compare them.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use zledger_consensus::LogSource;
+use zledger_state::{Ledger, MemoryOutbox, Outbox};
+use zledger_types::service::ServiceError;
+use zledger_types::{EpochStart, RegionId, Stream, TreeHead};
+
+use super::Service;
+use crate::history::{History, decode_block};
+use crate::{ExecutorInput, Ports};
+
+const READ_BYTES: u64 = 4 << 20;
+
+/// What the blocks above the executed height lead to.
+pub(super) struct LogTail {
+    /// The tree of the headers after each of them, by its size.
+    pub trees: BTreeMap<u64, TreeHead>,
+    /// The region's last readmission after all of them.
+    pub epoch_start: Option<EpochStart>,
+}
+
+/// Reads the stored channel batches, and keeps new ones in memory.
+struct OverlayOutbox<'a> {
+    history: &'a History,
+    /// The number of stored channel batches of each stream, when the state was copied.
+    stored_counts: BTreeMap<(RegionId, Stream), u64>,
+    appended: MemoryOutbox,
+}
+
+impl Outbox for OverlayOutbox<'_> {
+    fn append_channel_batch(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        self.appended.append_channel_batch(peer, stream, bytes)
+    }
+
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        match index.checked_sub(self.stored_counts[&(peer, stream)]) {
+            Some(offset) => self.appended.read_channel_batch(peer, stream, offset),
+            None => self.history.files.read_channel_batch(peer, stream, index),
+        }
+    }
+}
+
+impl<P: Ports> Service<P> {
+    /// Executes the stored log up to `last_height`, and changes nothing.
+    pub(super) async fn execute_log_tail(&self, last_height: u64) -> Result<LogTail, ServiceError> {
+        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
+        self.ports.send(ExecutorInput::LargeQuery(Box::new(move |ledger: &Ledger| {
+            let streams = (context.genesis.region_ids())
+                .flat_map(|peer| [(peer, Stream::Holds), (peer, Stream::Outcomes)]);
+            let count_stored = |(peer, stream)| {
+                ((peer, stream), context.history.files.get_stream(peer, stream).records.len())
+            };
+            _ = sender.send((ledger.clone(), streams.map(count_stored).collect()));
+        })));
+        let (mut ledger, stored_counts) =
+            receiver.await.map_err(|_| self.describe_unavailability())?;
+        let history = &self.context.history;
+        let mut outbox = OverlayOutbox { history, stored_counts, appended: Default::default() };
+        let execute = || {
+            let mut trees = BTreeMap::new();
+            while ledger.height() < last_height {
+                for entry in
+                    history.log.read_entries(ledger.height() + 1, last_height + 1, READ_BYTES)?
+                {
+                    ledger.execute(&decode_block(&entry)?, &mut outbox)?;
+                    trees.insert(entry.index, ledger.get_block_tree());
+                }
+            }
+            let readmissions = &ledger.administration().readmissions;
+            Ok(LogTail { trees, epoch_start: readmissions.find_epoch_start(self.context.region()) })
+        };
+        self.ports.run_blocking(execute).map_err(|error| self.create_storage_error(error))
+    }
+}
