@@ -24,14 +24,18 @@ const STATE_FILE_NAME: &str = "state";
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
 const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
 
-/// The first record of the state file. The records of [`Machine::save_extension`] follow it, then
-/// chunks of accounts, and then the file's authentication code.
+/// Starts the second record of the state file. Release 0.4, whose spill files differ, has 0 or 1 there.
+const STATE_LAYOUT: u8 = 2;
+
+/// The first record of the state file. One with `excess_returns` and those of
+/// [`Machine::save_extension`] follow it, then chunks of accounts, and then the file's authentication code.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
     pub export: RegionExport,
     pub machine: Machine,
     pub account_count: u64,
+    #[serde(skip)]
     pub excess_returns: Vec<ExcessReturn>,
     /// The offset of the next page.
     pub offset: u64,
@@ -229,6 +233,7 @@ impl RegionReplay {
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
         file.append(&self.state.encode())?;
+        file.append_value(&(STATE_LAYOUT, &self.state.excess_returns))?;
         self.state.machine.save_extension(&mut file)?;
         let mut accounts = self.state.machine.accounts.list_accounts();
         while accounts.len() > 0 {
@@ -275,6 +280,11 @@ fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
     }
     let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
+    let layout: u8;
+    (layout, state.excess_returns) = file.read_value(&mut offset)?;
+    if layout != STATE_LAYOUT {
+        return Ok(None);
+    }
     state.machine.load_extension(&file, &mut offset)?;
     for entry in flatten_lists::<(AccountId, Account)>(file.read_range(offset, end)) {
         let (id, account) = entry?;
