@@ -235,6 +235,11 @@ impl Model {
     }
 
     fn finish_block(&mut self) {
+        self.take_block()(&self.history);
+    }
+
+    /// Ends the current block, and returns the function that appends it.
+    fn take_block(&mut self) -> impl FnOnce(&History) + use<> {
         let height = self.history.get_height() + 1;
         let next_block = Block { time_ms: self.block.time_ms, ..Block::default() };
         let block = std::mem::replace(&mut self.block, next_block);
@@ -257,8 +262,10 @@ impl Model {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
             self.epoch_starts_ms.resize(epoch.into(), get_unix_ms(time_ms));
         }
-        self.history.append(block, &[], header.compute_hash(), &[], Some(view), 0).unwrap();
         self.event_count = 0;
+        move |history| {
+            history.append(block, &[], header.compute_hash(), &[], Some(view), 0).unwrap()
+        }
     }
 
     /// Appends a block at a random time, after one or two resets.

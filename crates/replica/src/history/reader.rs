@@ -83,6 +83,7 @@ impl LoadedBlock {
 pub(crate) struct HistoryReader<'a> {
     pub(super) history: &'a History,
     pub(super) view: Arc<RegionView>,
+    executed_height: u64,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
     recent_excerpts: Vec<(SourceKey, EventSource)>,
@@ -96,11 +97,13 @@ pub(crate) struct HistoryReader<'a> {
 
 impl<'a> HistoryReader<'a> {
     pub fn new(history: &'a History) -> Self {
-        let (height, view) = history.get_height_and_view();
-        let height = if history.index_recovery.covers_height(height) { height } else { 0 };
+        let (executed_height, view) = history.get_height_and_view();
+        let is_indexed = history.index_recovery.covers_height(executed_height);
+        let height = if is_indexed { executed_height } else { 0 };
         Self {
             history,
             view,
+            executed_height,
             height,
             recent_blocks: Vec::new(),
             recent_excerpts: Vec::new(),
@@ -125,6 +128,11 @@ impl<'a> HistoryReader<'a> {
 
     pub fn get_history(&self) -> &'a History {
         self.history
+    }
+
+    /// Returns the height as of which the reader gives statuses, and the view at that height.
+    pub fn get_height_and_view(&self) -> (u64, &RegionView) {
+        (self.executed_height, &self.view)
     }
 
     /// The event at which a reader [`Self::without_loading`] failed.

@@ -11,6 +11,7 @@ mod foreign_files;
 mod host_record;
 mod installation;
 mod limits;
+mod listings;
 mod local_writes;
 mod log_pages;
 mod log_proof;

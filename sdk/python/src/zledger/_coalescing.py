@@ -73,8 +73,9 @@ class Coalescer:
             raise result
         if result is not None:
             return result
-        call = replace(call, may_have_applied=group.may_have_applied)
-        return self._execute_call(call, round(start_time + timeout - time.monotonic(), 3))
+        seconds = time.monotonic() - start_time
+        call = replace(call, may_have_applied=group.may_have_applied, elapsed_seconds=seconds)
+        return self._execute_call(call, timeout)
 
     def _join_group(
         self, key: GroupKey, new_group: _Group, transfer_id: str, body: bytes

@@ -55,6 +55,8 @@ class Call:
     delaying it, and every error reply is final, because that may concern only one transfer."""
     may_have_applied: bool = False
     """Whether an earlier request with the same write may have taken effect."""
+    elapsed_seconds: float = 0
+    """The part of the timeout that has passed before the first attempt."""
     follower_timeout: float | None = None
     """If set, a follower may get this read first, for these seconds beyond the latency."""
     prefers_follower: bool = False
@@ -280,4 +282,4 @@ class _Attempts:
         return response, b"".join(chunks)
 
     def _get_remaining_seconds(self) -> float:
-        return self._start_time + self._timeout - time.monotonic()
+        return self._start_time + self._timeout - self._call.elapsed_seconds - time.monotonic()

@@ -14,7 +14,7 @@ use super::keys::{Class, Key, Term, list_conditions, visit_terms};
 use crate::activity::ActivityReader;
 use crate::activity::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT, Segment};
 use crate::activity::tree::{FANOUT, list_children};
-use crate::history::History;
+use crate::history::{History, HistoryReader};
 
 /// An event that a listing has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,11 @@ pub(crate) struct Match {
     pub event: Event<'static>,
 }
 
-/// A short-lived view of the history, in which every complete segment is indexed.
+/// A short-lived view of the history at one height, in which every complete segment is indexed.
 pub(crate) struct SearchReader<'a> {
+    /// Fixes that height, and describes the matches as of it.
+    pub history_reader: HistoryReader<'a>,
+    /// It may have later blocks.
     activity: ActivityReader<'a>,
     /// It may have later segments than `activity`.
     version: Arc<Version>,
@@ -40,6 +43,7 @@ impl<'a> SearchReader<'a> {
         history: &'a History,
         has_expired: impl Fn() -> bool,
     ) -> io::Result<Option<Self>> {
+        let history_reader = HistoryReader::new(history);
         let Some(activity) =
             ActivityReader::catch_up(history, |_| false, &has_expired, |step| step())?
         else {
@@ -51,7 +55,7 @@ impl<'a> SearchReader<'a> {
                 return Ok(None);
             }
         }
-        Ok(Some(Self { activity, version: index.version.lock().clone() }))
+        Ok(Some(Self { history_reader, activity, version: index.version.lock().clone() }))
     }
 
     /// Returns up to `limit` matches from `start` on, and the weight of the blocks that it decoded.
@@ -79,8 +83,8 @@ impl<'a> SearchReader<'a> {
             match query.subject {
                 ListSubject::Accounts(_) => self.remove_repeated_openings(index, &mut matches)?,
                 ListSubject::OpenHolds { sender, receiver } => {
-                    let view = activity.get_view();
-                    matches.retain(|found| found.is_open_hold(&view, sender, receiver));
+                    let (_, view) = self.history_reader.get_height_and_view();
+                    matches.retain(|found| found.is_open_hold(view, sender, receiver));
                 }
                 ListSubject::Transfers | ListSubject::AuditTrail(_) => {}
             }
@@ -104,7 +108,8 @@ impl<'a> SearchReader<'a> {
         query: &ListQuery,
         start: Option<Position>,
     ) -> io::Result<Range<Position>> {
-        let activity = &self.activity;
+        let (activity, (last_height, _)) =
+            (&self.activity, self.history_reader.get_height_and_view());
         let epochs = activity.list_epoch_starts(activity.height)?;
         let find_position = |unix_ms: Option<u64>, default_height: u64| {
             let found = unix_ms
@@ -114,11 +119,12 @@ impl<'a> SearchReader<'a> {
         };
         let mut first = find_position(query.from_ms, 0)?;
         if let ListSubject::OpenHolds { .. } = query.subject {
-            let (_, height) = activity.locate_open_holds(activity.height)?;
+            let (_, height) = activity.locate_open_holds(last_height)?;
             first = first.max(Position { height, index: 0 });
         }
+        let end = find_position(query.to_ms, last_height)?;
         Ok(start.map_or(first, |start| start.max(first))
-            ..find_position(query.to_ms, activity.height)?)
+            ..end.min(Position { height: last_height + 1, index: 0 }))
     }
 
     /// Returns the first segment from `first_index` on that may have one of `terms`, or else the

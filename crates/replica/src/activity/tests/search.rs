@@ -272,3 +272,24 @@ fn reader_of_a_feed_indexes_no_search_keys_in_a_drain() {
     assert_eq!(index.get_indexed_height(), model.history.get_height());
     assert!(model.check_listings(25) > 1000);
 }
+
+#[test]
+fn holds_that_end_during_a_search_stay_in_its_page() {
+    let mut model = Model::new();
+    (0..300).for_each(|_| model.append_block());
+    let mut view = (*model.history.get_view()).clone();
+    view.peers.iter_mut().for_each(|peer| peer.resolved_count = u64::MAX);
+    model.next_view = Some(view.into());
+    let append_block = model.take_block();
+    let query = create_query(ListSubject::OpenHolds { sender: None, receiver: None }, None);
+    let reader = SearchReader::catch_up(&model.history, || false).unwrap().unwrap();
+    let list_holds =
+        |reader: &SearchReader<'_>| reader.find_page(&query, None, 1000).unwrap().0.items;
+    let expected = list_holds(&reader);
+
+    append_block(&model.history);
+    assert!(!expected.is_empty() && list_holds(&reader) == expected);
+    assert!(
+        list_holds(&SearchReader::catch_up(&model.history, || false).unwrap().unwrap()).is_empty()
+    );
+}

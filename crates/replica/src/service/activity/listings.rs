@@ -3,7 +3,7 @@
 use std::io;
 
 use zledger_types::service::{
-    AuditRecord, ListItem, ListPage, ListQuery, ListSubject, ServiceError, Status,
+    AuditRecord, ListItem, ListPage, ListQuery, ListSubject, ServiceError,
 };
 use zledger_types::{Event, Position};
 
@@ -26,32 +26,46 @@ impl<P: Ports> Service<P> {
             let cause = "the cursor is after the end of this region's chain";
             return Err(ServiceError::NotFound(cause.to_owned()));
         }
-        let (ListPage { items: matches, next_position }, weight) =
-            self.read_index(|has_expired| {
-                let Some(reader) = SearchReader::catch_up(history, has_expired)? else {
-                    return Ok(None);
-                };
-                let find = || reader.find_page(&query, start, limit).map(Some);
-                let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
-                if is_large { self.ports.run_at_low_priority(find) } else { find() }
-            })?;
-        tracing::debug!(item_count = matches.len(), weight, "read a page of a listing");
-        let mut items: Vec<_> = match query.subject {
-            ListSubject::Accounts(_) => self.describe_accounts(&matches).await?,
-            _ => self.read_index(|_| {
-                let mut reader = HistoryReader::new(history);
-                matches
-                    .into_iter()
-                    .map(|found| describe_request(&mut reader, found).map(Some))
-                    .collect()
-            })?,
-        };
-        if let ListSubject::OpenHolds { .. } = query.subject {
-            // A hold can end between the search and its description.
-            items
-                .retain(|item| matches!(item, ListItem::Transfer(it) if it.status == Status::Held));
+        if !matches!(query.subject, ListSubject::Accounts(_)) {
+            return Ok(self.search_page(&query, start, limit, describe_request)?.0);
+        }
+        let (openings, height) = self.search_page(&query, start, limit, |_, found| Ok(found))?;
+        let items = self.describe_accounts(&openings.items).await?;
+        let mut next_position = openings.next_position;
+        // The balances are of a later height, at which the listing is complete only if no account
+        // has been opened since the search.
+        if next_position.is_none() && history.get_height() > height {
+            let start = Some(Position { height: height + 1, index: 0 }).max(start);
+            let (later, _) = self.search_page(&query, start, 1, |_, found| Ok(found.position))?;
+            next_position = later.items.first().copied().or(later.next_position);
         }
         Ok(ListPage { items, next_position })
+    }
+
+    /// Finds and describes a page as of one height, and returns that height too.
+    fn search_page<T>(
+        &self,
+        query: &ListQuery,
+        start: Option<Position>,
+        limit: usize,
+        describe: impl Fn(&mut HistoryReader<'_>, Match) -> io::Result<T>,
+    ) -> Result<(ListPage<T>, u64), ServiceError> {
+        self.read_index(|has_expired| {
+            let Some(mut reader) = SearchReader::catch_up(&self.context.history, has_expired)?
+            else {
+                return Ok(None);
+            };
+            let find = || reader.find_page(query, start, limit);
+            let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
+            let (ListPage { items: matches, next_position }, weight) =
+                if is_large { self.ports.run_at_low_priority(find) } else { find() }?;
+            tracing::debug!(item_count = matches.len(), weight, "read a page of a listing");
+            let (height, _) = reader.history_reader.get_height_and_view();
+            let items =
+                matches.into_iter().map(|found| describe(&mut reader.history_reader, found));
+            let items = items.collect::<io::Result<_>>()?;
+            Ok(Some((ListPage { items, next_position }, height)))
+        })
     }
 
     async fn describe_accounts(&self, openings: &[Match]) -> Result<Vec<ListItem>, ServiceError> {
