@@ -185,9 +185,12 @@ impl Deployment {
         assert_eq!(statuses.await.unwrap(), ["ACSC"]);
         let Payment { debtor, creditor, .. } = payment;
         let mut outputs = Vec::new();
-        let mut imports = vec![(10, " --label march"), (100, "")];
-        // Only this release finds the rows of an import without a label under a new one.
-        imports.push((100, if binary == self.old_binary { " --resume" } else { " --label again" }));
+        // Releases before 0.4 import without a label, and find no such rows under a new one.
+        let needs_label = self.old_version >= ProtocolVersion::V4.0;
+        let mut imports =
+            vec![(10, " --label march"), (100, if needs_label { " --label april" } else { "" })];
+        let resumes = binary == self.old_binary && !needs_label;
+        imports.push((100, if resumes { " --resume" } else { " --label again" }));
         for (amount, options) in imports {
             let rows = format!(
                 "debit_account,credit_account,amount,currency\n{debtor},{creditor},{amount},JPY\n"
