@@ -28,7 +28,7 @@ fn complete_page_of_accounts_has_all_the_money_whenever_another_is_opened_and_pa
     for poll_count in 0..12 {
         let mut listing = pin!(service.list_items(query.clone(), None, 1000));
         let early_result = (0..poll_count).find_map(|_| {
-            region.run_for(1);
+            region.run_for(5);
             match listing.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(result) => Some(result),
                 Poll::Pending => None,
