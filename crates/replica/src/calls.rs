@@ -18,6 +18,7 @@ use zledger_types::{
     RegionId, RequestKey, Transfer, TransferId,
 };
 
+use crate::archive::{is_archive_error, needs_archive, run_without_archive};
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
 use crate::context::Context;
 use crate::gateway_actor::RoutedMessage;
@@ -224,12 +225,22 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
+    /// Answers a call that has turned out to need archived blocks.
+    ReadArchive(Box<ArchiveCall>),
     /// A message about a corrupted log, from the replica with the index.
     Repair(u8, RepairMessage),
     /// Runs a job of [`Ports::spawn_read`] for a driver that has no threads.
     Run(ReadJob),
     /// Asks for a reply, which shows that the actor is not blocked.
     Ping(oneshot::Sender<()>),
+}
+
+/// A call that moves to the threads that may wait for the archive.
+pub struct ArchiveCall {
+    caller: Address,
+    id: u64,
+    call: Call,
+    requester: Requester,
 }
 
 /// A call that is answered once the history includes every block that was committed before it.
@@ -307,11 +318,30 @@ impl CallActor {
                 Err(_) => (ReadClass::Device, Requester::Mirror),
             },
         };
+        self.start_read((caller, id, call), queue, ports);
+    }
+
+    fn start_read(
+        &mut self,
+        (caller, id, call): (Address, u64, Call),
+        queue @ (class, requester): (ReadClass, Requester),
+        ports: &impl Ports,
+    ) {
         let (context, from) = (self.context.clone(), self.get_own_address());
         let job = move || {
-            let result = call.response(&context).unwrap_or_else(|error| {
-                tracing::error!(%error, ?call, "cannot answer a call");
-                context.health.record_read_error(&error);
+            let result = match class {
+                ReadClass::Archive => call.response(&context),
+                _ => run_without_archive(|| call.response(&context)),
+            };
+            if needs_archive(&result) {
+                let call = ArchiveCall { caller, id, call, requester };
+                return Some(CallInput::ReadArchive(call.into()).into());
+            }
+            let result = result.unwrap_or_else(|error| {
+                if !is_archive_error(&error) {
+                    tracing::error!(%error, ?call, "cannot answer a call");
+                    context.health.record_read_error(&error);
+                }
                 CallResult::Unavailable
             });
             let message = CallMessage { from, to: caller, id, body: Body::Result(result) };
@@ -379,6 +409,11 @@ impl Actor for CallActor {
             CallInput::Message(message) => message,
             CallInput::Run(job) => {
                 job().into_iter().for_each(|effect| ports.send(effect));
+                return Ok(());
+            }
+            CallInput::ReadArchive(call) => {
+                let ArchiveCall { caller, id, call, requester } = *call;
+                self.start_read((caller, id, call), (ReadClass::Archive, requester), ports);
                 return Ok(());
             }
             CallInput::Ping(reply) => {

@@ -26,7 +26,6 @@ use self::debit_query::DebitQuery;
 use self::head_schedule::HeadSchedule;
 use self::packer::{Packer, PackingOptions, Proposal};
 use self::store::HistoryStore;
-use crate::archive::is_archive_error;
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
@@ -157,11 +156,7 @@ impl GatewayActor {
                 {
                     return Ok(());
                 }
-                let restore_height = match find_restore_height(log, leadership, &view) {
-                    // No checkpoint covers the archived blocks, and any of them may be a restore.
-                    Err(error) if is_archive_error(&error) => log.get_first_index() - 1,
-                    result => result?,
-                };
+                let restore_height = find_restore_height(&self.context.history, leadership, &view)?;
                 let config = GatewayConfig {
                     restore_height,
                     min_planned_backlog: self.context.settings.min_planned_backlog,

@@ -16,6 +16,7 @@ use zledger_types::{ProtocolVersion, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
+use crate::archive::is_archive_error;
 use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
 use crate::epoch::EpochRecord;
 use crate::host_record::HostRecord;
@@ -42,6 +43,7 @@ impl Recovery {
     /// Returns the recovery from `error`.
     pub fn choose(error: &io::Error) -> Self {
         match error.kind() {
+            _ if is_archive_error(error) => Self::Reopen,
             io::ErrorKind::InvalidData | io::ErrorKind::Interrupted => Self::Reopen,
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::WaitForSpace,
             _ => Self::Stop,
@@ -203,6 +205,7 @@ impl Health {
         let kind = match error.kind() {
             // The finding is stored, and must not be stored again as another one.
             io::ErrorKind::InvalidData => io::ErrorKind::Interrupted,
+            _ if is_archive_error(error) => io::ErrorKind::Interrupted,
             kind => kind,
         };
         self.failure.get_or_init(|| (kind, error.to_string()));

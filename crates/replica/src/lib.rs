@@ -70,7 +70,10 @@ mod state_root;
 mod sync_monitor;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
-pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, ArchivedLog, MemoryArchive};
+pub use archive::{
+    ArchiveDestination, ArchiveSettings, ArchiveStore, ArchivedLog, MemoryArchive, ObjectPart,
+    StoreError, is_archive_error,
+};
 pub use calls::{Address, Call, CallActor, CallInput, CallResult};
 pub use commit_record::find_recorded_log_end;
 pub use consensus_actor::{

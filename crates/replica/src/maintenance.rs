@@ -282,6 +282,9 @@ impl Maintenance {
             self.scrub.snapshot_height = snapshot.height();
             self.first_needed_channel_batches =
                 snapshot.first_unresolved_channel_batches().to_vec();
+            if !self.context.archive.is_disabled() && !self.context.health.is_low_on_space() {
+                history.files.retain_unindexed_holds(&mut self.first_needed_channel_batches);
+            }
             self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
             self.context.background_work.is_writing_snapshot.store(false, Ordering::Relaxed);
         }

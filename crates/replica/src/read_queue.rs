@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use zledger_storage::LogReader;
 use zledger_types::{BankId, RegionId};
 
+use crate::archive::run_on_archive_thread;
 use crate::fair_queue::FairQueue;
 use crate::{Effect, Ports};
 
@@ -75,7 +76,7 @@ impl ReadQueues {
         if is_queued {
             let run_next = move || {
                 let job = queue.lock().pop();
-                job?()
+                if class == ReadClass::Archive { run_on_archive_thread(job?) } else { job?() }
             };
             ports.spawn_read(class, Box::new(run_next));
         }

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::{
-    Consensus, DiskOrigin, Epoch, LogPosition, LogSource, RecordedVoters, Recovered, RecoveryState,
-    RejoinConfig,
+    Configuration, Consensus, DiskOrigin, Epoch, HardState, LogPosition, LogSource, RecordedVoters,
+    Recovered, RecoveryState, RejoinConfig,
 };
 use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
@@ -262,7 +262,7 @@ fn open_state(
         ledger.stop_local_writes();
     }
     let recovered = Recovered {
-        hard_state: writer.get_hard_state(),
+        hard_state: locate_configuration(writer.get_hard_state(), &log)?,
         last_index: log.get_last_index(),
         applied_index: ledger.height(),
     };
@@ -284,6 +284,33 @@ fn open_state(
         consensus,
         log_loader,
     })
+}
+
+/// Returns `hard_state` with a configuration index for which consensus reads no archived entry. A
+/// repair can lower the commit index below that entry, and consensus then searches the whole log.
+pub(crate) fn locate_configuration(
+    mut hard_state: HardState,
+    log: &LogReader,
+) -> io::Result<HardState> {
+    const SCAN_BYTES: u64 = 1 << 20;
+    let (first_index, start_index) = (log.get_first_index(), log.get_start_configuration_index());
+    let is_local =
+        (first_index..=hard_state.commit_index).contains(&hard_state.configuration_index);
+    if first_index == 1 || is_local || start_index > hard_state.commit_index {
+        return Ok(hard_state);
+    }
+    let needs_search = hard_state.configuration_index > hard_state.commit_index;
+    hard_state.configuration_index = start_index;
+    let mut next_index = first_index;
+    while needs_search && next_index <= hard_state.commit_index {
+        for entry in log.read_entries(next_index, hard_state.commit_index + 1, SCAN_BYTES)? {
+            if Configuration::from_entry(&entry).is_some() {
+                hard_state.configuration_index = entry.index;
+            }
+            next_index += 1;
+        }
+    }
+    Ok(hard_state)
 }
 
 /// An unreadable watermark proves nothing, which is the same as having none.
@@ -363,7 +390,11 @@ fn load_derived(
     files.verify_roots(ledger)?;
     files.load_record_hashes(ledger);
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
-    files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
+    let mut first_needed_channel_batches = ledger.get_first_unresolved_channel_batches();
+    if !config.settings.archive.destinations.is_empty() {
+        files.retain_unindexed_holds(&mut first_needed_channel_batches);
+    }
+    files.discard_resolved_holds(&first_needed_channel_batches, u64::MAX)?;
     let read_block = |height: u64| {
         if !(1..=ledger.height()).contains(&height) {
             return Ok(None);

@@ -68,5 +68,5 @@ fn supersedes_retained_log(context: &Context, durable_index: u64) -> io::Result<
         && context.cluster_id.get_creation_time_ms() == Some(entry.creation_time_ms)
         && durable_index >= load_commit_index(&*health.disk).max(entry.index)
         && log.get_term(entry.index)? == entry.term
-        && find_loss_height(log, entry.index, durable_index)? == 0)
+        && find_loss_height(&context.history, entry.index, durable_index)? == 0)
 }

@@ -13,8 +13,9 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::view::RegionView;
 use zledger_types::{Block, Command, Control, ProtocolVersion, RebuildStep, Request, Signer};
 
+use crate::archive::{needs_archive, run_without_archive};
 use crate::consensus_actor::Leadership;
-use crate::history::decode_block;
+use crate::history::{BlockRecord, History, decode_block};
 use crate::identity::Identity;
 use crate::message::find_entry_version;
 
@@ -47,34 +48,38 @@ pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
 
 /// Returns the height of the last entry before which the region may have lost blocks: that of a
 /// recovery, or of an election without a proven quorum. Returns 0 if a checkpoint in `view` covers
-/// it. `log` must have the entries up to `leadership.start_height`.
+/// it. The log must have the entries up to `leadership.start_height`.
+///
+/// It reads no archived entry. One that may be the mark of such an election counts as one.
 pub(crate) fn find_restore_height(
-    log: &impl LogSource,
+    history: &History,
     leadership: Leadership,
     view: &RegionView,
 ) -> io::Result<u64> {
     let checkpoint = view.global.latest_checkpoint.as_ref();
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
-    find_loss_height(log, covered_height, leadership.start_height)
+    find_loss_height(history, covered_height, leadership.start_height)
 }
 
 /// Like [`find_restore_height`], among the entries above `covered_height` and up to `last_height`.
 pub(crate) fn find_loss_height(
-    log: &impl LogSource,
+    history: &History,
     covered_height: u64,
     mut last_height: u64,
 ) -> io::Result<u64> {
+    let log = &history.log;
     while last_height > covered_height {
         let first_height = find_term_start(log, covered_height, last_height)?;
         if first_height == covered_height {
             break;
         }
         // A leader appends the mark right after the empty entry of its term.
-        if first_height < last_height {
-            let second = &log.read_entries(first_height + 1, first_height + 2, u64::MAX)?[0];
-            if WriteFence::from_entry(second) == Some(WriteFence::Start) {
-                return Ok(if has_payload_below(log, first_height)? { second.index } else { 0 });
-            }
+        if first_height < last_height && may_be_fence_start(history, first_height + 1)? {
+            return Ok(if has_payload_below(history, first_height)? {
+                first_height + 1
+            } else {
+                0
+            });
         }
         last_height = first_height - 1;
         if has_epoch_boundary(log.get_term(last_height)?, log.get_term(first_height)?) {
@@ -122,10 +127,42 @@ pub(crate) fn find_first_block_time(
     Ok(None)
 }
 
+/// Returns the entry at `height`, unless it is archived.
+fn read_local_entry(history: &History, height: u64) -> io::Result<Option<Entry>> {
+    let result = run_without_archive(|| history.log.read_entries(height, height + 1, u64::MAX));
+    if needs_archive(&result) { Ok(None) } else { Ok(result?.pop()) }
+}
+
+/// Returns whether the block at `height` has an event, a signing point or a new time, if it is
+/// executed. The headers stay local.
+fn find_block_effect(history: &History, height: u64) -> io::Result<Option<bool>> {
+    if height > history.get_height() {
+        return Ok(None);
+    }
+    let read_header = |height: u64| {
+        io::Result::Ok(BlockRecord::decode(&history.files.blocks.records.read(height - 1)?)?.header)
+    };
+    let previous_time_ms = if height > 1 { read_header(height - 1)?.time_ms } else { 0 };
+    let header = read_header(height)?;
+    Ok(Some(header.events.size > 0 || header.is_signing_point || header.time_ms > previous_time_ms))
+}
+
+/// A mark has no payload, and so no effect.
+fn may_be_fence_start(history: &History, height: u64) -> io::Result<bool> {
+    Ok(match read_local_entry(history, height)? {
+        Some(entry) => WriteFence::from_entry(&entry) == Some(WriteFence::Start),
+        None => find_block_effect(history, height)? != Some(true),
+    })
+}
+
 /// It is false for the elections at a region's creation, which are never proven.
-fn has_payload_below(log: &impl LogSource, end_height: u64) -> io::Result<bool> {
+fn has_payload_below(history: &History, end_height: u64) -> io::Result<bool> {
     for height in 1..end_height {
-        if !log.read_entries(height, height + 1, u64::MAX)?[0].payload.is_empty() {
+        let has_payload = match read_local_entry(history, height)? {
+            Some(entry) => !entry.payload.is_empty(),
+            None => find_block_effect(history, height)? != Some(false),
+        };
+        if has_payload {
             return Ok(true);
         }
     }

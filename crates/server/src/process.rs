@@ -13,7 +13,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{oneshot, watch};
 use zledger_config::{DEFAULT_INDEX_CACHE_BYTES, ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
-use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
+use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings, is_archive_error};
 use zledger_storage::{Disk, IndexOptions, is_read_error};
 use zledger_types::{Genesis, MemberSet, Membership, Signer};
 use zledger_wan::Wan;
@@ -149,7 +149,8 @@ impl Process<'_> {
         result.map_err(|error| {
             let recovery = match Recovery::choose(&error) {
                 // The device fails reads of what the start has just written, perhaps only for now.
-                Recovery::Reopen if is_read_error(&error) => {
+                // An outage of the archive ends too.
+                Recovery::Reopen if is_read_error(&error) || is_archive_error(&error) => {
                     std::thread::sleep(READ_ERROR_DELAY);
                     Recovery::Reopen
                 }

@@ -9,8 +9,8 @@ use crate::scheduling::ThreadClass;
 
 /// At 200 us per read, this many carry 160,000 reads/s. They start on demand, and end when idle.
 const MAX_DEVICE_THREAD_COUNT: usize = 32;
-/// They mostly wait for a remote store.
-const MAX_ARCHIVE_THREAD_COUNT: usize = 8;
+/// They mostly wait for a remote store. Each destination's uploader can occupy one.
+const MAX_ARCHIVE_THREAD_COUNT: usize = 32;
 /// One packs over 2 million holds a second. The others cover for one that is preempted.
 const MAX_DRAIN_THREAD_COUNT: usize = 3;
 /// They carry 20,000 uncached lookups a second, and bound the reads that a log's sync waits behind.

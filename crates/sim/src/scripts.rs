@@ -1,6 +1,7 @@
 //! Scripted situations, which do not depend on the faults that a seed draws.
 
 mod approvals;
+mod archived_holds;
 mod creation_time;
 mod deferred_sync;
 mod expiry;

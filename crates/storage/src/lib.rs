@@ -37,8 +37,8 @@ pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions, VALUE_LOW_BITS, is_index_file_name};
 pub use log::{
-    Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator, RepairStep, Salvage,
-    TermEnds, find_stream_end,
+    ArchiveSource, Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator,
+    RepairStep, Salvage, TermEnds, find_stream_end,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{

@@ -40,7 +40,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use preallocator::Preallocator;
-pub use reader::LogReader;
+pub use reader::{ArchiveSource, LogReader};
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
 pub use sector::find_stream_end;

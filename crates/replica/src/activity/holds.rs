@@ -2,7 +2,8 @@
 //!
 //! The outbox discards resolved channel batches, so the transfers come from the blocks that held
 //! them. Nearly all holds are resolved in order, so one segment's holds serve many releases. The
-//! indexer and the feed, which a bank waits for after a drain, try the outbox first.
+//! indexer and the feed, which a bank waits for after a drain, try the outbox first. They also
+//! prefer it to the archive.
 
 use std::io;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use zledger_types::{BankId, MAX_REGION_COUNT, Transfer};
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};
 use super::outbox_cursor::OutboxCursor;
+use crate::archive::{needs_archive, run_without_archive};
 use crate::history::create_rewritten_block_error;
 
 /// A hold with fewer later ones in the index is not part of a backlog, and its block is likely cached.
@@ -59,9 +61,7 @@ impl HoldFinder {
             let Some(window) = self.windows.get_mut(release.destination.index()) else {
                 return Err(create_missing_hold_error(release, start));
             };
-            if !window.sequences.contains(&start)
-                && !window.load_from_outbox(reader, self.bank, release, start)
-            {
+            if !window.sequences.contains(&start) {
                 window.load(reader, self.bank, release, start)?;
             }
             let holds = &window.holds[window.holds.partition_point(|hold| hold.0 < start)..];
@@ -73,6 +73,28 @@ impl HoldFinder {
 }
 
 impl Window {
+    /// Moves to the hold `sequence` of `release`, by the cheapest source that has it.
+    fn load(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        bank: Option<BankId>,
+        release: &Release,
+        sequence: u64,
+    ) -> io::Result<()> {
+        let sent_count = reader.version.last_boundary.sent_counts[release.destination.index()];
+        if sent_count.saturating_sub(sequence) < MIN_BACKLOG_COUNT {
+            let result =
+                run_without_archive(|| self.load_from_blocks(reader, bank, release, sequence));
+            if !needs_archive(&result) {
+                return result;
+            }
+        }
+        match self.load_from_outbox(reader, bank, release, sequence) {
+            true => Ok(()),
+            false => self.load_from_blocks(reader, bank, release, sequence),
+        }
+    }
+
     /// Returns whether it moved to the channel batch that has the hold `sequence` of `release`.
     fn load_from_outbox(
         &mut self,
@@ -81,9 +103,7 @@ impl Window {
         release: &Release,
         sequence: u64,
     ) -> bool {
-        let sent_count = reader.version.last_boundary.sent_counts[release.destination.index()];
-        let is_backlog = sent_count.saturating_sub(sequence) >= MIN_BACKLOG_COUNT;
-        let Some(holds) = (self.outbox.as_mut().filter(|_| is_backlog)).and_then(|outbox| {
+        let Some(holds) = self.outbox.as_mut().and_then(|outbox| {
             outbox.read_holds(&reader.history.files, release.destination, sequence)
         }) else {
             return false;
@@ -101,7 +121,7 @@ impl Window {
     }
 
     /// Moves to the segment that has the hold `sequence` of `release`.
-    fn load(
+    fn load_from_blocks(
         &mut self,
         reader: &ActivityReader<'_>,
         bank: Option<BankId>,

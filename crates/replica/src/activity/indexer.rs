@@ -12,6 +12,7 @@ use super::node::Posting;
 use super::reader::Segment;
 use super::tree::FANOUT;
 use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, NAME_PREFIX, Version};
+use crate::archive::is_archive_error;
 use crate::history::{ExecutedBlock, History};
 
 /// A segment ends with the block that takes it to this weight. It is the least that a statement
@@ -139,9 +140,10 @@ pub(super) fn verify_segment(
         && let Some(block) = blocks.next().transpose()?
     {
         // The block is verified, so a hold is missing only if a stored boundary is wrong.
-        indexer
-            .add_block(reader, &block)
-            .map_err(|it| io::Error::new(it.kind(), it.to_string()))?;
+        indexer.add_block(reader, &block).map_err(|error| match is_archive_error(&error) {
+            true => error,
+            false => io::Error::new(error.kind(), error.to_string()),
+        })?;
     }
     if indexer.weight < SEGMENT_WEIGHT || Some(indexer.boundary) != end {
         let message =

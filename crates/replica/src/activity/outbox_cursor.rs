@@ -55,6 +55,25 @@ impl OutboxCursor {
     }
 }
 
+impl Files {
+    /// Lowers each region's index in `first_needed_channel_batches` to the first stored channel batch
+    /// with a hold whose release the activity index lacks. The indexer then needs no archived block
+    /// for that release, also after a restart.
+    pub fn retain_unindexed_holds(&self, first_needed_channel_batches: &mut [u64]) {
+        let resolved_counts = self.activity.get_version().last_boundary.resolved_counts;
+        for ((peer, end_index), resolved_count) in
+            self.peers.iter().zip(first_needed_channel_batches).zip(resolved_counts)
+        {
+            // A start does not know which batches are discarded, so they only fail to be read.
+            let is_needed = |index| {
+                read_batch(&peer.holds, index).is_ok_and(|it| get_end(&it) > resolved_count)
+            };
+            let indexes = peer.holds.records.get_first_index().min(*end_index)..*end_index;
+            *end_index = find_first(indexes, |index| Ok(is_needed(index))).unwrap_or(*end_index);
+        }
+    }
+}
+
 fn read_batch(file: &HashedFile, index: u64) -> io::Result<HoldBatch> {
     Ok(HoldBatch::decode(&file.read_verified_record(index)?)?)
 }

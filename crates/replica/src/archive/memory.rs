@@ -1,14 +1,14 @@
 //! An archive in memory, for the simulator and for tests.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::ArchiveStore;
+use super::store_record::MARKER_SUFFIX;
+use super::{ArchiveStore, ObjectPart, StoreError};
 
 /// A store whose objects and availability a test can change.
 #[derive(Debug, Default)]
@@ -17,17 +17,32 @@ pub struct MemoryArchive {
     pub name: String,
     /// The objects by name.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The markers that identify the store, by name.
+    pub markers: Mutex<BTreeMap<String, Bytes>>,
     /// Whether every call fails.
     pub is_down: AtomicBool,
+    /// Whether every write fails.
+    pub is_read_only: AtomicBool,
     /// Whether a write flips a bit of its object, and still succeeds.
     pub is_corrupting: AtomicBool,
+    /// Whether calls reach `mount_point` instead of the objects and markers.
+    pub is_unmounted: AtomicBool,
+    /// What was written while `is_unmounted`.
+    pub mount_point: Mutex<BTreeMap<String, Bytes>>,
+    /// The name of an object whose reads are refused.
+    pub unreadable_name: Mutex<Option<String>>,
+    /// The length of the longest result of a read.
+    pub max_read_bytes: AtomicU64,
 }
 
 impl MemoryArchive {
-    fn check_available(&self) -> io::Result<()> {
-        match self.is_down.load(Ordering::Relaxed) {
-            true => Err(io::ErrorKind::TimedOut.into()),
-            false => Ok(()),
+    fn select_files(&self, name: &str) -> Result<&Mutex<BTreeMap<String, Bytes>>, StoreError> {
+        if self.is_down.load(Ordering::Relaxed) {
+            Err(StoreError::Unavailable("timed out".to_owned()))
+        } else if self.is_unmounted.load(Ordering::Relaxed) {
+            Ok(&self.mount_point)
+        } else {
+            Ok(if name.ends_with(MARKER_SUFFIX) { &self.markers } else { &self.objects })
         }
     }
 }
@@ -37,26 +52,37 @@ impl ArchiveStore for MemoryArchive {
         self.name.clone()
     }
 
-    fn get_failure_domain(&self) -> io::Result<String> {
+    fn get_failure_domain(&self) -> Result<String, StoreError> {
         Ok(self.name.clone())
     }
 
-    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        self.check_available()?;
-        let bytes = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
-        let Range { start, end } = range.unwrap_or(0..u64::MAX);
-        let [start, end] = [start, end].map(|offset| offset.min(bytes.len() as u64) as usize);
-        Ok(bytes.slice(start..end))
+    fn read_object(&self, name: &str, range: Range<u64>) -> Result<ObjectPart, StoreError> {
+        let object = self.select_files(name)?.lock().get(name).cloned();
+        let object = object.ok_or_else(|| StoreError::Missing(name.to_owned()))?;
+        if self.unreadable_name.lock().as_deref() == Some(name) {
+            return Err(StoreError::Refused(format!("{name} is in cold storage")));
+        }
+        let object_size = object.len() as u64;
+        let [start, end] = [range.start, range.end].map(|offset| offset.min(object_size));
+        self.max_read_bytes.fetch_max(end - start, Ordering::Relaxed);
+        Ok(ObjectPart { bytes: object.slice(start as usize..end as usize), object_size })
     }
 
-    fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.check_available()?;
-        let mut bytes = bytes.to_vec();
+    fn write_object(
+        &self,
+        name: &str,
+        size: u64,
+        chunks: &mut dyn Iterator<Item = Bytes>,
+    ) -> Result<(), StoreError> {
+        let (files, mut bytes) = (self.select_files(name)?, Vec::from_iter(chunks).concat());
+        if self.is_read_only.load(Ordering::Relaxed) || bytes.len() as u64 != size {
+            return Err(StoreError::Refused(format!("{name} was not written")));
+        }
         if let Some(last) = bytes.last_mut().filter(|_| self.is_corrupting.load(Ordering::Relaxed))
         {
             *last ^= 1;
         }
-        self.objects.lock().entry(name.to_owned()).or_insert(bytes.into());
+        files.lock().entry(name.to_owned()).or_insert(bytes.into());
         Ok(())
     }
 }

@@ -2,48 +2,75 @@
 //!
 //! An [object](object) has the log entries of consecutive [sections](crate::history::Section), so
 //! every replica of a region builds the same bytes, and a certified state root vouches for each
-//! page of it. The [archiver](archiver) uploads objects and removes the log segments that they
-//! cover. The log then passes reads below its start to the [reader](reader).
+//! page of it. An [uploader](uploader) keeps each destination complete, and the [remover](remover)
+//! removes the log segments that complete destinations cover. The log then passes reads below its
+//! start to the [reader](reader).
 //!
-//! A failure of the archive is never corruption of the replica. `journal/archive.md` has the
-//! design.
+//! A failure of the archive is an [`ArchiveError`], and never corruption of the replica.
+//! `journal/archive.md` has the design.
 
+mod access;
 mod archiver;
 mod destinations;
+mod error;
 mod memory;
 mod object;
 mod offline;
+mod page_cache;
 mod reader;
+mod remover;
 mod section_reader;
+mod store_record;
+mod stored_object;
+#[cfg(test)]
+pub(crate) mod tests;
+mod uploader;
 
 use std::fmt::Debug;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub(crate) use self::access::{run_on_archive_thread, run_without_archive};
 pub(crate) use self::archiver::ArchiverActor;
+pub(crate) use self::error::{ArchiveError, needs_archive};
+pub use self::error::{StoreError, is_archive_error};
 pub use self::memory::MemoryArchive;
 pub use self::offline::ArchivedLog;
-pub(crate) use self::reader::{Archive, run_without_archive};
+pub(crate) use self::reader::Archive;
 pub(crate) use self::section_reader::SectionReader;
 
-/// A place for immutable objects. Every call ends within a timeout.
+/// A place for immutable objects. A call fails once the store has been silent for a timeout.
 pub trait ArchiveStore: Send + Sync + Debug {
     /// Returns the store's address, for messages.
     fn get_address(&self) -> String;
 
     /// Returns a value that is equal for two stores that one failure can destroy together.
-    fn get_failure_domain(&self) -> io::Result<String>;
+    fn get_failure_domain(&self) -> Result<String, StoreError>;
 
-    /// Reads `range` of the object `name`, or all of it. An absent object is
-    /// [`io::ErrorKind::NotFound`], and an absent store is another error.
-    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    /// Reads the part of the non-empty `range` that the object `name` has.
+    fn read_object(&self, name: &str, range: Range<u64>) -> Result<ObjectPart, StoreError>;
 
     /// Stores the object `name` atomically and durably, unless it exists. Another replica may have
     /// verified that copy and removed its own segments, or it is evidence of an alteration.
-    fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    ///
+    /// Nothing is stored if `chunks` has fewer than `size` bytes.
+    fn write_object(
+        &self,
+        name: &str,
+        size: u64,
+        chunks: &mut dyn Iterator<Item = Bytes>,
+    ) -> Result<(), StoreError>;
+}
+
+/// The result of [`ArchiveStore::read_object`].
+#[derive(Debug, Default)]
+pub struct ObjectPart {
+    /// The bytes in the range.
+    pub bytes: Bytes,
+    /// The size of the whole object. It may be 0 if `bytes` is empty.
+    pub object_size: u64,
 }
 
 /// One store that gets a copy of every object.
@@ -77,14 +104,4 @@ impl Default for ArchiveSettings {
             verification_interval_ms: 60_000,
         }
     }
-}
-
-/// The kind of an error that says that no destination has supplied a block.
-const UNAVAILABLE: io::ErrorKind = io::ErrorKind::HostUnreachable;
-/// The kind of an error that says that a read needs the archive, and may not wait for it.
-pub(crate) const NEEDS_ARCHIVE: io::ErrorKind = io::ErrorKind::ResourceBusy;
-
-/// Returns whether `error` is about the archive, so that the same read can succeed later.
-pub(crate) fn is_archive_error(error: &io::Error) -> bool {
-    matches!(error.kind(), UNAVAILABLE | NEEDS_ARCHIVE)
 }

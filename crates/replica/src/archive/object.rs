@@ -1,5 +1,6 @@
 //! The format of an archived object: an index of fixed size, then one [`LogPage`] for each section.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -10,8 +11,12 @@ use zledger_merkle::hash_leaf;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Genesis, Hash, ProtocolVersion, RegionId};
 
+use super::StoreError;
 use crate::LogPage;
 use crate::history::Section;
+
+/// An object up to this size is encoded once. The later pages of a larger one are encoded twice.
+const MAX_RETAINED_BYTES: u64 = 32 << 20;
 
 /// The length of the encoded index (4 bytes), that index, and zeros.
 pub(super) const INDEX_BYTES: u64 = 8 << 10;
@@ -45,14 +50,14 @@ pub(super) fn format_name(genesis: &Genesis, region: RegionId, number: u64) -> S
     format!("{}/{}/blocks-{number:08}", genesis.id(), genesis.get_region_name(region))
 }
 
-/// Returns the error for an object that is not what was stored.
-pub(super) fn create_alteration_error(cause: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("it was altered: {cause}"))
+/// Returns the error for the object `name`, which is not what was stored.
+pub(super) fn create_alteration_error(name: &str, cause: impl std::fmt::Display) -> StoreError {
+    StoreError::Altered(format!("{name}: it was altered: {cause}"))
 }
 
 impl ObjectIndex {
     /// Decodes the start of an object that has `page_count` pages.
-    pub fn parse(bytes: &[u8], page_count: u64) -> io::Result<Self> {
+    pub fn parse(bytes: &[u8], page_count: u64) -> Option<Self> {
         let encoding = bytes
             .split_first_chunk()
             .and_then(|(length, rest)| rest.get(..u32::from_le_bytes(*length) as usize));
@@ -61,7 +66,7 @@ impl ObjectIndex {
             index.pages.len() as u64 == page_count
                 && (0..index.pages.len()).all(|page| !index.get_offsets(page..page + 1).is_empty())
         };
-        index.filter(is_valid).ok_or_else(|| create_alteration_error("its index is malformed"))
+        index.filter(is_valid)
     }
 
     /// Returns the bytes of the object that the non-empty range `pages` occupies.
@@ -70,64 +75,86 @@ impl ObjectIndex {
         pages.start.checked_sub(1).map_or(INDEX_BYTES, get_end)..get_end(pages.end - 1)
     }
 
-    /// Checks that the entry of `page` describes `section`.
-    pub fn check_section(&self, page: usize, section: &Section) -> io::Result<()> {
+    pub fn get_last_height(&self) -> u64 {
+        self.pages.last().map_or(0, |page| page.last_height)
+    }
+
+    /// Returns the page that has the block at `height`.
+    pub fn find_page(&self, height: u64) -> Option<usize> {
+        let page = self.pages.iter().position(|page| page.last_height >= height);
+        page.filter(|_| height >= self.first_height)
+    }
+
+    /// Returns whether the entry of `page` describes `section`.
+    pub fn has_section(&self, page: usize, section: &Section) -> bool {
         let PageEntry { last_height, hash, .. } = self.pages[page];
-        let is_equal = (last_height, hash) == (section.totals.height, section.entries)
-            && (page > 0 || self.first_height == section.first_height);
-        let cause =
-            || format!("page {page} is not the history from height {}", section.first_height);
-        is_equal.then_some(()).ok_or_else(|| create_alteration_error(cause()))
+        (last_height, hash) == (section.totals.height, section.entries)
+            && (page > 0 || self.first_height == section.first_height)
     }
 
-    /// Returns `page` from `bytes`, which start at `start_offset` of the object, if it has its hash.
-    pub fn verify_page(&self, page: usize, bytes: &Bytes, start_offset: u64) -> io::Result<Bytes> {
-        let Range { start, end } = self.get_offsets(page..page + 1);
-        let encoding = bytes.get((start - start_offset) as usize..(end - start_offset) as usize);
-        match encoding.filter(|encoding| hash_leaf(encoding) == self.pages[page].hash) {
-            Some(encoding) => Ok(bytes.slice_ref(encoding)),
-            None => Err(create_alteration_error(format!("page {page} has another hash"))),
-        }
+    pub fn has_sections(&self, sections: &[Section]) -> bool {
+        sections.iter().enumerate().all(|(page, section)| self.has_section(page, section))
     }
 }
 
-/// Checks every byte of `object` against its `sections`.
-pub(super) fn verify_object(object: &Bytes, sections: &[Section]) -> io::Result<()> {
-    let index = ObjectIndex::parse(object, sections.len() as u64)?;
-    for (page, section) in sections.iter().enumerate() {
-        index.check_section(page, section)?;
-        index.verify_page(page, object, 0)?;
-    }
-    let is_exact = index.get_offsets(0..sections.len()).end == object.len() as u64
-        && object.starts_with(&encode_index(&index));
-    is_exact.then_some(()).ok_or_else(|| create_alteration_error("it has further bytes"))
+/// Yields the bytes of an object, of which it holds at most [`MAX_RETAINED_BYTES`] and one page.
+pub(super) struct ObjectEncoder<'a, L> {
+    log: &'a L,
+    pub size: u64,
+    retained_chunks: VecDeque<Bytes>,
+    /// Those whose pages follow `retained_chunks`.
+    remaining_sections: &'a [Section],
+    /// Why the iteration has ended early.
+    pub error: Option<io::Error>,
 }
 
-/// Builds the object of `sections` from the entries in `log`.
-pub(super) fn build_object(log: &impl LogSource, sections: &[Section]) -> io::Result<Bytes> {
-    let mut object = vec![0; INDEX_BYTES as usize];
-    let mut index = ObjectIndex { first_height: sections[0].first_height, pages: Vec::new() };
-    for section in sections {
-        let (last_height, mut page) = (section.totals.height, LogPage(Vec::new()));
-        while let height = section.first_height + page.0.len() as u64
-            && height <= last_height
-        {
-            page.0.extend(log.read_entries(height, last_height + 1, u64::MAX)?);
+impl<'a, L: LogSource> ObjectEncoder<'a, L> {
+    /// Reads the entries of all `sections` from `log`, because the index has the pages' sizes.
+    pub fn new(log: &'a L, sections: &'a [Section]) -> io::Result<Self> {
+        let mut index = ObjectIndex { first_height: sections[0].first_height, pages: Vec::new() };
+        let (mut size, mut retained_chunks) = (INDEX_BYTES, VecDeque::new());
+        for section in sections {
+            let page = encode_page(log, section)?;
+            size += page.len() as u64;
+            let end_offset = u32::try_from(size).map_err(io::Error::other)?;
+            let (last_height, hash) = (section.totals.height, section.entries);
+            index.pages.push(PageEntry { last_height, end_offset, hash });
+            retained_chunks.extend((size <= MAX_RETAINED_BYTES).then_some(page));
         }
-        let start_offset = object.len();
-        page.encode_into(&mut object);
-        if hash_leaf(&object[start_offset..]) != section.entries {
-            let message = format!("the log up to height {last_height} contradicts its section");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        let end_offset = u32::try_from(object.len()).expect("a block has a few MiB at most");
-        index.pages.push(PageEntry { last_height, end_offset, hash: section.entries });
+        let remaining_sections = &sections[retained_chunks.len()..];
+        retained_chunks.push_front(encode_index(&index).into());
+        Ok(Self { log, size, retained_chunks, remaining_sections, error: None })
     }
-    object[..INDEX_BYTES as usize].copy_from_slice(&encode_index(&index));
-    Ok(object.into())
 }
 
-fn encode_index(index: &ObjectIndex) -> Vec<u8> {
+impl<L: LogSource> Iterator for ObjectEncoder<'_, L> {
+    type Item = Bytes;
+
+    fn next(&mut self) -> Option<Bytes> {
+        self.retained_chunks.pop_front().or_else(|| {
+            let section =
+                self.remaining_sections.split_off_first().filter(|_| self.error.is_none())?;
+            encode_page(self.log, section).map_err(|error| self.error = Some(error)).ok()
+        })
+    }
+}
+
+fn encode_page(log: &impl LogSource, section: &Section) -> io::Result<Bytes> {
+    let (last_height, mut page) = (section.totals.height, LogPage(Vec::new()));
+    while let height = section.first_height + page.0.len() as u64
+        && height <= last_height
+    {
+        page.0.extend(log.read_entries(height, last_height + 1, u64::MAX)?);
+    }
+    let encoding = page.encode();
+    if hash_leaf(&encoding) != section.entries {
+        let message = format!("the log up to height {last_height} contradicts its section");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(encoding.into())
+}
+
+pub(super) fn encode_index(index: &ObjectIndex) -> Vec<u8> {
     let encoding = index.encode();
     let mut bytes = [&(encoding.len() as u32).to_le_bytes(), &encoding[..]].concat();
     assert!(bytes.len() <= INDEX_BYTES as usize, "an object has at most 128 sections");

@@ -1,50 +1,32 @@
 //! Reads archived entries, and verifies them against the sections.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use zledger_consensus::{Entry, LogSource};
-use zledger_storage::check_may_wait;
-use zledger_types::encoding::Format;
+use zledger_storage::{ArchiveSource, LogStart, check_may_wait};
 use zledger_types::{Genesis, RegionId};
 
+use super::access::WaiterCount;
 use super::destinations::Condition;
-use super::object::{INDEX_BYTES, ObjectIndex, create_alteration_error, format_name};
-use super::{ArchiveSettings, ArchiveStore, NEEDS_ARCHIVE, UNAVAILABLE};
-use crate::LogPage;
+use super::object::{ObjectIndex, format_name};
+use super::page_cache::PageCache;
+use super::store_record::format_marker_name;
+use super::stored_object::{Generations, StoredObject, read_uncertified_pages};
+use super::{ArchiveError, ArchiveSettings, ArchiveStore, StoreError};
 use crate::history::{Files, Section};
 
-/// About 8 MiB of pages, and 1 MiB of indexes.
-const MAX_CACHED_PAGE_COUNT: usize = 64;
+/// About 1 MiB.
 const MAX_CACHED_INDEX_COUNT: usize = 128;
-/// The pages that one request fetches for a scan.
-const READ_AHEAD_PAGE_COUNT: usize = 16;
+/// What one request fetches for a scan, unless one page is larger.
+const READ_AHEAD_BYTES: u64 = 2 << 20;
+const MAX_REQUESTED_HEIGHT_COUNT: usize = 16;
 
-thread_local! {
-    static IS_ARCHIVE_FORBIDDEN: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Runs `work`, in which a read that would wait for the archive fails with [`NEEDS_ARCHIVE`].
-pub(crate) fn run_without_archive<T>(work: impl FnOnce() -> T) -> T {
-    let was_forbidden = IS_ARCHIVE_FORBIDDEN.replace(true);
-    let result = work();
-    IS_ARCHIVE_FORBIDDEN.set(was_forbidden);
-    result
-}
-
-#[derive(Default)]
-struct Cache {
-    /// With their destination and object number, oldest first.
-    indexes: VecDeque<((usize, u64), Arc<ObjectIndex>)>,
-    /// Oldest first. Each has at least one entry.
-    pages: VecDeque<Arc<[Entry]>>,
-}
+/// A destination and an object number.
+type ObjectKey = (usize, u64);
 
 /// A region's objects in all destinations.
 pub(crate) struct Archive {
@@ -54,9 +36,12 @@ pub(crate) struct Archive {
     pub files: Files,
     /// By destination.
     pub(super) conditions: Vec<Mutex<Condition>>,
-    cache: Mutex<Cache>,
-    /// Every destination is known to have the blocks up to this height.
-    pub archived_height: AtomicU64,
+    /// Oldest first.
+    indexes: Mutex<VecDeque<(ObjectKey, Arc<Generations>)>>,
+    pages: Mutex<PageCache>,
+    /// See [`Self::request_block`].
+    requested_heights: Mutex<BTreeSet<u64>>,
+    waiters: WaiterCount,
 }
 
 impl Archive {
@@ -72,9 +57,15 @@ impl Archive {
             conditions: settings.destinations.iter().map(|_| Mutex::default()).collect(),
             settings,
             files,
-            cache: Mutex::default(),
-            archived_height: 0.into(),
+            indexes: Mutex::default(),
+            pages: Mutex::default(),
+            requested_heights: Mutex::default(),
+            waiters: WaiterCount::default(),
         }
+    }
+
+    pub fn is_disabled(&self) -> bool {
+        self.settings.destinations.is_empty()
     }
 
     pub fn get_object_section_count(&self) -> u64 {
@@ -87,18 +78,38 @@ impl Archive {
             return Ok(0);
         }
         let number = self.files.find_section(height)? / self.settings.object_section_count;
-        Ok(self.files.read_section(self.get_section_indexes(number).end - 1)?.totals.height)
+        self.read_last_height(number + 1)
+    }
+
+    /// Returns the last height of the first `object_count` objects.
+    pub(super) fn read_last_height(&self, object_count: u64) -> io::Result<u64> {
+        match (object_count * self.settings.object_section_count).checked_sub(1) {
+            Some(index) => Ok(self.files.read_section(index)?.totals.height),
+            None => Ok(0),
+        }
+    }
+
+    /// Has the block at `height` loaded into the cache, for an actor that repeats its read later.
+    pub fn request_block(&self, height: u64) {
+        let mut heights = self.requested_heights.lock();
+        if heights.len() < MAX_REQUESTED_HEIGHT_COUNT {
+            heights.insert(height);
+        }
+    }
+
+    pub fn take_requested_heights(&self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.requested_heights.lock())
     }
 
     pub(super) fn get_store(&self, destination: usize) -> &dyn ArchiveStore {
         &*self.settings.destinations[destination].store
     }
 
-    pub(super) fn format_name(&self, number: u64) -> String {
-        format_name(&self.genesis, self.region, number)
+    pub(super) fn format_marker_name(&self) -> String {
+        format_marker_name(&self.genesis, self.region)
     }
 
-    pub(super) fn get_section_indexes(&self, number: u64) -> Range<u64> {
+    fn get_section_indexes(&self, number: u64) -> Range<u64> {
         let count = self.settings.object_section_count;
         number * count..(number + 1) * count
     }
@@ -107,106 +118,142 @@ impl Archive {
         self.get_section_indexes(number).map(|index| self.files.read_section(index)).collect()
     }
 
-    pub(super) fn fetch_index(&self, destination: usize, number: u64) -> io::Result<ObjectIndex> {
-        let name = self.format_name(number);
-        let bytes = self.get_store(destination).read_object(&name, Some(0..INDEX_BYTES))?;
-        ObjectIndex::parse(&bytes, self.settings.object_section_count)
+    /// Asks the store, and not the cache.
+    pub(super) fn search_store(
+        &self,
+        destination: usize,
+        number: u64,
+        is_match: impl Fn(&ObjectIndex) -> bool,
+    ) -> Result<Generations, StoreError> {
+        let name = format_name(&self.genesis, self.region, number);
+        let page_count = self.settings.object_section_count;
+        Generations::search(self.get_store(destination), name, page_count, is_match)
     }
 
     pub(super) fn discard_index(&self, destination: usize, number: u64) {
-        self.cache.lock().indexes.retain(|(key, _)| *key != (destination, number));
+        self.indexes.lock().retain(|(key, _)| *key != (destination, number));
     }
 
-    fn read_index(&self, destination: usize, number: u64) -> io::Result<Arc<ObjectIndex>> {
-        let key = (destination, number);
-        if let Some((_, index)) = self.cache.lock().indexes.iter().find(|index| index.0 == key) {
-            return Ok(index.clone());
-        }
-        let index = Arc::new(self.fetch_index(destination, number)?);
-        push_bounded(&mut self.cache.lock().indexes, (key, index.clone()), MAX_CACHED_INDEX_COUNT);
-        Ok(index)
-    }
-
-    fn find_cached_page(&self, height: u64) -> Option<Arc<[Entry]>> {
-        let has_height = |page: &&Arc<[Entry]>| {
-            height.checked_sub(page[0].index).is_some_and(|offset| offset < page.len() as u64)
+    /// Returns the generations up to one that `is_match`, or all of them.
+    fn search_cached(
+        &self,
+        key @ (destination, number): ObjectKey,
+        is_match: impl Fn(&ObjectIndex) -> bool,
+    ) -> Result<Arc<Generations>, StoreError> {
+        let is_usable = |generations: &Generations| {
+            !generations.has_match || generations.objects.iter().any(|it| is_match(&it.index))
         };
-        self.cache.lock().pages.iter().rfind(has_height).cloned()
+        if let Some((_, generations)) =
+            self.indexes.lock().iter().rfind(|(cached, it)| *cached == key && is_usable(it))
+        {
+            return Ok(generations.clone());
+        }
+        let generations = Arc::new(self.search_store(destination, number, is_match)?);
+        if !generations.objects.is_empty() {
+            let mut indexes = self.indexes.lock();
+            if indexes.len() == MAX_CACHED_INDEX_COUNT {
+                indexes.pop_front();
+            }
+            indexes.push_back((key, generations.clone()));
+        }
+        Ok(generations)
     }
 
-    fn read_page(&self, height: u64) -> io::Result<Arc<[Entry]>> {
-        if let Some(page) = self.find_cached_page(height) {
+    /// Returns the generation of the object `number` whose `page` is `section`.
+    pub(super) fn open_object(
+        &self,
+        destination: usize,
+        number: u64,
+        (page, section): (usize, &Section),
+    ) -> Result<StoredObject, StoreError> {
+        let is_match = |index: &ObjectIndex| index.has_section(page, section);
+        let generations = self.search_cached((destination, number), is_match)?;
+        let object = generations.objects.iter().rfind(|object| is_match(&object.index));
+        object.cloned().ok_or_else(|| generations.describe_mismatch())
+    }
+
+    fn read_page(&self, height: u64, start: &LogStart) -> io::Result<Arc<[Entry]>> {
+        if let Some(page) = self.pages.lock().find_page(height) {
             return Ok(page);
         }
         check_may_wait()?;
-        if IS_ARCHIVE_FORBIDDEN.get() {
-            return Err(NEEDS_ARCHIVE.into());
-        }
+        let pages = self.waiters.run_fetch(height, || self.fetch_pages(height, start))?;
+        let pages = Vec::from_iter(pages.into_iter().map(Arc::<[Entry]>::from));
+        let mut cache = self.pages.lock();
+        pages.iter().for_each(|page| cache.insert_page(page.clone()));
+        Ok(pages[0].clone())
+    }
+
+    /// Fetches the page that has `height`, and during a scan some later ones.
+    fn fetch_pages(&self, height: u64, start: &LogStart) -> io::Result<Vec<Vec<Entry>>> {
         // While the derived files are rebuilt, no section has the height. The replica then answers
-        // nothing until a certified head has confirmed its execution of these entries.
-        let section_index = self.files.find_section(height)?;
-        let has_section = section_index < self.files.sections.records.len();
+        // nothing until a certified head has confirmed its execution of these entries. The count
+        // is read first, because sections are appended meanwhile.
+        let section_count = self.files.sections.records.len();
+        let section_index = self.files.find_section(height)?.min(section_count);
+        let has_section = section_index < section_count;
         let section = has_section.then(|| self.files.read_section(section_index)).transpose()?;
         let first_number = section_index / self.settings.object_section_count;
-        for destination in self.list_working() {
+        let is_scan = self.pages.lock().find_page(height - 1).is_some();
+        let max_bytes = if is_scan { READ_AHEAD_BYTES } else { 0 };
+        for destination in self.list_readable(first_number) {
             let mut number = first_number;
-            match self.fetch_pages(destination, &mut number, height, section.as_ref()) {
-                Ok(page) => return Ok(page),
+            let result = match &section {
+                Some(it) => self.fetch_certified_pages(destination, (section_index, it), max_bytes),
+                None => {
+                    let list = |number| self.search_cached((destination, number), |_| false);
+                    let source = (self.get_store(destination), list, &mut number);
+                    read_uncertified_pages(source, (height, max_bytes), |it| start.has_entry(it))
+                }
+            };
+            match result {
+                Ok(pages) => return Ok(pages),
                 Err(error) => self.record_failure(destination, number, &error),
             }
         }
-        let causes = match self.list_problems().join("; ") {
-            causes if causes.is_empty() => "no archive destination is configured".to_owned(),
-            causes => causes,
+        let cause = match self.is_disabled() {
+            true => "no archive destination is configured".to_owned(),
+            false => self.list_problems().join("; "),
         };
-        Err(io::Error::new(UNAVAILABLE, format!("block {height} is archived: {causes}")))
+        Err(ArchiveError::Unavailable { height, cause }.into())
     }
 
-    /// Fetches the page that has `height`, and during a scan some later ones. `number` starts at or
-    /// before its object, and ends at the object that was read.
-    fn fetch_pages(
+    fn fetch_certified_pages(
         &self,
         destination: usize,
-        number: &mut u64,
-        height: u64,
-        section: Option<&Section>,
-    ) -> io::Result<Arc<[Entry]>> {
-        let (index, page) = loop {
-            let index = self.read_index(destination, *number)?;
-            match index.pages.iter().position(|page| page.last_height >= height) {
-                Some(page) => break (index, page),
-                None if section.is_none() => *number += 1,
-                None => return Err(create_alteration_error("its index has other heights")),
-            }
+        (section_index, section): (u64, &Section),
+        max_bytes: u64,
+    ) -> Result<Vec<Vec<Entry>>, StoreError> {
+        let page_count = self.settings.object_section_count;
+        let (number, page) = (section_index / page_count, (section_index % page_count) as usize);
+        let object = self.open_object(destination, number, (page, section))?;
+        let mut pages = object.read_pages(self.get_store(destination), page, max_bytes)?;
+        let is_certified = |offset: usize| {
+            let section = self.files.read_section(section_index + offset as u64);
+            section.is_ok_and(|section| object.index.has_section(page + offset, &section))
         };
-        section.map_or(Ok(()), |section| index.check_section(page, section))?;
-        let is_scan = self.find_cached_page(height - 1).is_some();
-        let end_page =
-            index.pages.len().min(page + if is_scan { READ_AHEAD_PAGE_COUNT } else { 1 });
-        let (offsets, name) = (index.get_offsets(page..end_page), self.format_name(*number));
-        let bytes = self.get_store(destination).read_object(&name, Some(offsets.clone()))?;
-        let decode_page = |page| decode_entries(index.verify_page(page, &bytes, offsets.start)?);
-        let entries = decode_page(page)?;
-        if !entries.iter().any(|entry| entry.index == height) {
-            return Err(create_alteration_error("its index has other heights"));
-        }
-        // A defect in a later page concerns only the read that needs it.
-        let first_section_index = self.get_section_indexes(*number).start;
-        let is_certified = |page: usize| {
-            let section = self.files.read_section(first_section_index + page as u64);
-            section.is_ok_and(|section| index.check_section(page, &section).is_ok())
-        };
-        let later_pages = (page + 1..end_page)
-            .take_while(|&next_page| section.is_none() || is_certified(next_page));
-        let later_entries = Vec::from_iter(later_pages.map_while(|page| decode_page(page).ok()));
-        let mut cache = self.cache.lock();
-        for entries in std::iter::once(entries.clone()).chain(later_entries) {
-            push_bounded(&mut cache.pages, entries, MAX_CACHED_PAGE_COUNT);
-        }
-        Ok(entries)
+        pages.truncate((1..pages.len()).find(|&it| !is_certified(it)).unwrap_or(pages.len()));
+        Ok(pages)
     }
 }
 
+impl ArchiveSource for Archive {
+    fn read_archived_entries(
+        &self,
+        start: &LogStart,
+        Range { start: first_index, end: end_index }: Range<u64>,
+        max_bytes: u64,
+    ) -> io::Result<Vec<Entry>> {
+        let (page, mut byte_count) = (self.read_page(first_index, start)?, 0);
+        let entries = page[(first_index - page[0].index) as usize..].iter().take_while(|entry| {
+            byte_count += (entry.context.len() + entry.payload.len()) as u64;
+            entry.index == first_index || entry.index < end_index && byte_count <= max_bytes
+        });
+        Ok(entries.cloned().collect())
+    }
+}
+
+/// Supplies only the entries that have a section.
 impl LogSource for Archive {
     fn read_entries(
         &self,
@@ -214,29 +261,10 @@ impl LogSource for Archive {
         end_index: u64,
         max_bytes: u64,
     ) -> io::Result<Vec<Entry>> {
-        let (page, mut byte_count) = (self.read_page(first_index)?, 0);
-        let entries = page[(first_index - page[0].index) as usize..].iter().take_while(|entry| {
-            byte_count += (entry.context.len() + entry.payload.len()) as u64;
-            entry.index == first_index || entry.index < end_index && byte_count <= max_bytes
-        });
-        Ok(entries.cloned().collect())
+        self.read_archived_entries(&LogStart::default(), first_index..end_index, max_bytes)
     }
 
     fn get_term(&self, index: u64) -> io::Result<u64> {
         Ok(self.read_entries(index, index + 1, 0)?[0].term)
     }
-}
-
-pub(super) fn decode_entries(bytes: Bytes) -> io::Result<Arc<[Entry]>> {
-    let LogPage(entries) = LogPage::decode(&bytes).map_err(create_alteration_error)?;
-    let is_valid = !entries.is_empty()
-        && entries.is_sorted_by(|first, second| first.index.checked_add(1) == Some(second.index));
-    is_valid.then(|| entries.into()).ok_or_else(|| create_alteration_error("a page has a gap"))
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
-    if queue.len() == max_length {
-        queue.pop_front();
-    }
-    queue.push_back(item);
 }

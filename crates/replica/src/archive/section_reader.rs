@@ -1,20 +1,18 @@
-//! Reads whole objects for sections that are verified, but not stored yet.
+//! Reads the pages of sections that are verified, but not stored yet.
 
-use std::io;
+use std::collections::VecDeque;
 
-use bytes::Bytes;
 use zledger_consensus::Entry;
-use zledger_types::encoding::Format;
+use zledger_types::Hash;
 
 use super::Archive;
-use super::object::ObjectIndex;
-use crate::LogPage;
+use super::stored_object::SCAN_BYTES;
 use crate::history::Section;
 
 #[derive(Default)]
 pub(crate) struct SectionReader {
-    /// The last object that was read.
-    object: Bytes,
+    /// The pages after the last requested one, with their hashes.
+    pages: VecDeque<(Hash, Vec<Entry>)>,
 }
 
 impl SectionReader {
@@ -25,25 +23,20 @@ impl SectionReader {
         index: u64,
         section: &Section,
     ) -> Option<Vec<Entry>> {
-        let page_count = archive.get_object_section_count();
-        let (number, page) = (index / page_count, (index % page_count) as usize);
-        let decode_page = |object: &Bytes| -> io::Result<Vec<Entry>> {
-            let object_index = ObjectIndex::parse(object, page_count)?;
-            object_index.check_section(page, section)?;
-            Ok(LogPage::decode(&object_index.verify_page(page, object, 0)?)?.0)
-        };
-        if let Ok(entries) = decode_page(&self.object) {
-            return Some(entries);
-        }
-        archive.probe_stores();
-        archive.list_working().find_map(|destination| {
-            let result =
-                archive.get_store(destination).read_object(&archive.format_name(number), None);
-            let result = result.and_then(|object| {
-                self.object = object;
-                decode_page(&self.object)
+        if self.pages.front().is_none_or(|(hash, _)| *hash != section.entries) {
+            let page_count = archive.get_object_section_count();
+            let (number, page) = (index / page_count, (index % page_count) as usize);
+            let pages = archive.list_readable(number).into_iter().find_map(|destination| {
+                let object = archive.open_object(destination, number, (page, section));
+                let result = object.and_then(|object| {
+                    let pages =
+                        object.read_pages(archive.get_store(destination), page, SCAN_BYTES)?;
+                    Ok(object.index.pages[page..].iter().map(|it| it.hash).zip(pages).collect())
+                });
+                result.map_err(|error| archive.record_failure(destination, number, &error)).ok()
             });
-            result.map_err(|error| archive.record_failure(destination, number, &error)).ok()
-        })
+            self.pages = pages?;
+        }
+        self.pages.pop_front().map(|(_, entries)| entries)
     }
 }

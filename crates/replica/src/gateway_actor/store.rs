@@ -14,6 +14,7 @@ use zledger_types::{
 };
 
 use super::backlog_cache::{BacklogCache, LoadLimits};
+use crate::archive::{ArchiveError, run_without_archive};
 use crate::context::Context;
 use crate::history::HistoryReader;
 use crate::history_loader::HistoryLoader;
@@ -112,7 +113,16 @@ impl GatewayStore for HistoryStore {
         next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
-        HistoryReader::new(&self.context.history).prove_decisions(source, key, next_keys, height)
+        let mut reader = HistoryReader::new(&self.context.history);
+        let result = run_without_archive(|| reader.prove_decisions(source, key, next_keys, height));
+        match result.as_ref().err().and_then(ArchiveError::downcast) {
+            // The peer repeats its query.
+            Some(ArchiveError::Forbidden { height } | ArchiveError::Unavailable { height, .. }) => {
+                self.context.archive.request_block(*height);
+                Err(io::ErrorKind::WouldBlock.into())
+            }
+            None => result,
+        }
     }
 
     /// Any other error stops the replica. [`Self::read_checkpoint`] could miss it, because a load

@@ -3,9 +3,13 @@ use std::rc::Rc;
 
 use zledger_geo::GatewayStore;
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
+use zledger_types::{
+    BankId, Genesis, Region, RequestKey, Signer, SigningKey, TransferId, TreeHead,
+};
 
 use super::*;
+use crate::archive::tests::remove_first_entries;
+use crate::history::tests::create_drain_block;
 use crate::{
     CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory,
 };
@@ -33,6 +37,15 @@ impl Ports for RecordingPorts {
 
 /// Returns the host of replica 0 in a region of three.
 fn open_host(ports: &RecordingPorts, disk: &MemoryDisk) -> GatewayActor {
+    open_prepared_host(ports, disk, |_| {})
+}
+
+/// Like [`open_host`], but first passes the formatted disk to `prepare_disk`.
+fn open_prepared_host(
+    ports: &RecordingPorts,
+    disk: &MemoryDisk,
+    prepare_disk: impl FnOnce(&Arc<dyn Disk>),
+) -> GatewayActor {
     let keys = [1, 2, 3].map(|byte| SigningKey::from_bytes(&[byte; 32]));
     let replica_keys = keys.iter().map(Into::into).collect();
     let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys };
@@ -48,7 +61,8 @@ fn open_host(ports: &RecordingPorts, disk: &MemoryDisk) -> GatewayActor {
         [0; 16],
     )
     .unwrap();
-    let settings = Settings::default();
+    prepare_disk(&disk);
+    let settings = Settings { block_cache_weight: 0, ..Settings::default() };
     let config = ReplicaConfig {
         genesis,
         signer,
@@ -133,4 +147,23 @@ fn hold_batch_with_valid_checksums_and_another_leaf_is_never_returned() {
         }
         assert_eq!(get_error_kind(), io::ErrorKind::InvalidData);
     }
+}
+
+#[test]
+fn query_for_an_archived_decision_is_left_to_be_repeated() {
+    let host = open_prepared_host(&RecordingPorts::default(), &MemoryDisk::new(), |disk| {
+        remove_first_entries(disk, 2)
+    });
+    let history = &host.context.history;
+    for (height, bank) in [(1, 2), (2, 3)] {
+        let mut block = create_drain_block(&[bank]);
+        block.record.header.height = height;
+        let header_hash = block.record.header.compute_hash();
+        history.append(block, &[], header_hash, &[], None, 2).unwrap();
+    }
+    let store = HistoryStore::new(host.context.clone(), host.loader.clone());
+    let key = RequestKey { bank: BankId(2), id: TransferId([0; 16]) };
+    let error = store.prove_decisions(RegionId(1), key, &[], 2).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+    assert_eq!(Vec::from_iter(host.context.archive.take_requested_heights()), [1]);
 }

@@ -13,6 +13,7 @@ use zledger_storage::Index;
 use zledger_types::Hash;
 
 use super::{Files, History, INDEX_NAME};
+use crate::archive::is_archive_error;
 
 /// One step indexes blocks until they have this weight.
 const STEP_WEIGHT: usize = 16 << 10;
@@ -86,7 +87,8 @@ impl History {
         self.index_recovery.count_unindexed_blocks() == 0 && !self.index.is_full()
     }
 
-    /// Indexes some of the stored blocks that the index lacks. Returns whether it did.
+    /// Indexes some of the stored blocks that the index lacks. Returns whether the next call can
+    /// follow at once.
     pub fn index_stored_blocks(&self) -> io::Result<bool> {
         let IndexRecovery { indexed_height, snapshot_height, .. } = &self.index_recovery;
         if self.index_recovery.count_unindexed_blocks() == 0 || self.index.is_full() {
@@ -95,7 +97,10 @@ impl History {
         let mut weight = 0;
         for block in self.scan_blocks(indexed_height.load(Ordering::Acquire) + 1..=*snapshot_height)
         {
-            let block = block?;
+            let block = match block {
+                Err(error) if is_archive_error(&error) => return Ok(false),
+                result => result?,
+            };
             self.insert_keys(&block);
             indexed_height.store(block.height(), Ordering::Release);
             weight += block.get_weight();

@@ -25,7 +25,7 @@ mod section;
 mod section_copy;
 mod snapshot_layout;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::VecDeque;
 use std::io;

@@ -61,7 +61,7 @@ fn cache_counts_each_currency_of_a_recorded_head() {
 }
 
 /// Returns a block of a control command and one batch of three holds for each of `payer_banks`.
-fn create_drain_block(payer_banks: &[u16]) -> ExecutedBlock {
+pub(crate) fn create_drain_block(payer_banks: &[u16]) -> ExecutedBlock {
     let mut commands = vec![Command::Control(Control::SetReadableCheckpoint(1))];
     let mut results = BlockResults { outcomes: Vec::new(), commands: vec![CommandResult::Applied] };
     for (first_id, &bank) in (0..).step_by(3).zip(payer_banks) {

@@ -1,7 +1,8 @@
 //! Lets an installation leave the archived blocks in the archive.
 //!
 //! The offer says up to which height they are there. The replica reads them once, for its id index.
-//! Before its log starts above them, it compares each object's index in all its destinations.
+//! Before its log starts above them, it finds each object's index in one of its destinations. Its peers
+//! have applied the stricter rule for the removal of a copy.
 
 use std::io;
 
@@ -22,7 +23,7 @@ pub(super) struct ArchiveCopy {
 }
 
 pub(super) enum ArchiveFailure {
-    /// Too few destinations answer.
+    /// A destination that may have an object is down.
     Outage,
     /// The destinations lack an object, so the replica needs the entries from its peers.
     MissingObject,
@@ -47,13 +48,12 @@ impl ArchiveCopy {
     /// with an object, if the offer was true.
     pub fn check_objects(&mut self) -> io::Result<Result<Option<LogStart>, ArchiveFailure>> {
         let (archive, section_count) = (&self.archive, self.archive.files.sections.records.len());
-        archive.probe_stores();
         let object_count = section_count / archive.get_object_section_count();
         if section_count == 0 || !section_count.is_multiple_of(archive.get_object_section_count()) {
             return Ok(Err(ArchiveFailure::MissingObject));
         }
         for number in self.next_number..object_count.min(self.next_number + STEP_OBJECT_COUNT) {
-            if !archive.has_sufficient_indexes(number)? {
+            if !archive.has_object(number)? {
                 return Ok(Err(self.classify_failure()));
             }
             self.next_number = number + 1;
@@ -68,8 +68,9 @@ impl ArchiveCopy {
         }
     }
 
+    /// A probe of a silent store takes its timeout, so it runs only once the others have failed.
     fn classify_failure(&self) -> ArchiveFailure {
-        if self.archive.has_outage() {
+        if self.archive.probe_stores() {
             ArchiveFailure::Outage
         } else {
             ArchiveFailure::MissingObject

@@ -33,7 +33,7 @@ use zledger_types::service::ServiceError;
 use zledger_types::{BankId, Position};
 
 use self::write_monitor::WriteMonitor;
-use crate::archive::{NEEDS_ARCHIVE, is_archive_error, run_without_archive};
+use crate::archive::{is_archive_error, needs_archive, run_without_archive};
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
 use crate::history::{History, HistoryReader, LoadedBlock};
@@ -88,12 +88,19 @@ impl<P: Ports> Service<P> {
         item_count: usize,
         work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
+        self.try_read_history(item_count, work).map_err(|error| self.create_storage_error(error))
+    }
+
+    fn try_read_history<T>(
+        &self,
+        item_count: usize,
+        work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
+    ) -> io::Result<T> {
         let history = &self.context.history;
         let run = || work(&mut HistoryReader::with_cancellation(history, P::is_request_cancelled));
         let inline_result = (item_count <= MAX_INLINE_ITEM_COUNT).then(|| run_without_waiting(run));
         (inline_result.filter(|result| !would_block(result)))
             .unwrap_or_else(|| self.ports.run_blocking(run))
-            .map_err(|error| self.create_storage_error(error))
     }
 
     /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
@@ -112,7 +119,13 @@ impl<P: Ports> Service<P> {
             self.wait_until_current().await?;
         }
         if item_count > MAX_INLINE_ITEM_COUNT {
-            return self.read_history(item_count, work);
+            let result =
+                self.try_read_history(item_count, |reader| run_without_archive(|| work(reader)));
+            if !needs_archive(&result) {
+                return result.map_err(|error| self.create_storage_error(error));
+            }
+            let job = move |context: &Context| work(&mut HistoryReader::new(&context.history));
+            return self.run_read((ReadClass::Archive, self.get_requester(bank)), job).await;
         }
         loop {
             let (result, needs_stored_block) = run_without_waiting(|| {
@@ -181,12 +194,10 @@ impl<P: Ports> Service<P> {
             (result, work) = receiver.await.map_err(|_| {
                 ServiceError::Overloaded("too many reads of the history are waiting".to_owned())
             })?;
-            match result {
-                Err(error) if error.kind() == NEEDS_ARCHIVE && class != ReadClass::Archive => {
-                    class = ReadClass::Archive;
-                }
-                result => return result.map_err(|error| self.create_storage_error(error)),
+            if !needs_archive(&result) {
+                return result.map_err(|error| self.create_storage_error(error));
             }
+            class = ReadClass::Archive;
         }
     }
 

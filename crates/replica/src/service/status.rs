@@ -1,7 +1,6 @@
 //! The replica's own status, which needs no quorum.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use zledger_consensus::get_epoch_number;
 use zledger_types::service::{ClockStatus, LinkStatus, ReplicaStatus, StorageStatus, TimeSource};
@@ -75,7 +74,7 @@ impl<P: Ports> Service<P> {
                 index_read_count: context.history.index.get_read_count(),
                 state_root_height: context.history.get_state_root().map(|root| root.root.height),
                 first_local_height: context.history.log.get_first_index(),
-                archived_height: context.archive.archived_height.load(Ordering::Relaxed),
+                archived_height: context.archive.get_archived_height(),
                 archive_problems: context.archive.list_problems(),
                 ..context.health.get_status(now.monotonic_ms())
             },

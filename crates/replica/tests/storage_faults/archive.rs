@@ -13,7 +13,7 @@ use crate::read_errors::make_log_unreadable;
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns a region of three replicas with a store for each name, and a history that fills objects.
-fn create_region(names: &[&str], is_replicated: bool) -> (Region, Vec<Arc<MemoryArchive>>) {
+pub fn create_region(names: &[&str], is_replicated: bool) -> (Region, Vec<Arc<MemoryArchive>>) {
     let create_store =
         |&name: &&str| Arc::new(MemoryArchive { name: name.into(), ..Default::default() });
     let stores = Vec::from_iter(names.iter().map(create_store));
@@ -35,12 +35,12 @@ fn create_region(names: &[&str], is_replicated: bool) -> (Region, Vec<Arc<Memory
     (region, stores)
 }
 
-fn get_storage(region: &Region, index: usize) -> StorageStatus {
+pub fn get_storage(region: &Region, index: usize) -> StorageStatus {
     region.get_status(index).storage
 }
 
 /// Waits until no replica has the block of the first transfer, and empties their caches.
-fn wait_until_removed(region: &mut Region) {
+pub fn wait_until_removed(region: &mut Region) {
     region.wait_until("old segments are removed", |region| {
         region.list_indexes().all(|index| get_storage(region, index).first_local_height > 100)
     });
@@ -50,11 +50,11 @@ fn wait_until_removed(region: &mut Region) {
     });
 }
 
-fn resend_first(region: &mut Region, index: usize) -> Result<(), ServiceError> {
+pub fn resend_first(region: &mut Region, index: usize) -> Result<(), ServiceError> {
     region.submit(index, vec![build_transfer(0, get_account(0, 2))]).map(drop)
 }
 
-fn wait_for_problem(region: &mut Region, expected: &str) {
+pub fn wait_for_problem(region: &mut Region, expected: &str) {
     region.wait_until(expected, |region| {
         get_storage(region, 0).archive_problems.concat().contains(expected)
     });

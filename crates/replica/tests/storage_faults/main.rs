@@ -2,6 +2,7 @@
 
 mod age;
 mod archive;
+mod archive_destinations;
 mod cancellation_fence;
 mod corruption;
 mod deferred_work;

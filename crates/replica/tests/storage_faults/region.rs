@@ -117,7 +117,7 @@ pub struct Region {
     now_us: Rc<Cell<u64>>,
     start_count: u64,
     /// The position of each acknowledged transfer of 1 from account 1 to account 2.
-    positions: Vec<Position>,
+    pub positions: Vec<Position>,
 }
 
 pub type Restore = fn(&mut Region, usize, MemoryDisk);

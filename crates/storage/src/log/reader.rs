@@ -43,7 +43,18 @@ struct Shared {
     preallocator: Preallocator,
 }
 
-struct ArchivedEntries(Arc<dyn LogSource + Send + Sync>);
+/// Supplies the entries before the first local one.
+pub trait ArchiveSource: Send + Sync {
+    /// Like [`LogSource::read_entries`], for `indexes` that begin before `start`.
+    fn read_archived_entries(
+        &self,
+        start: &LogStart,
+        indexes: Range<u64>,
+        max_bytes: u64,
+    ) -> io::Result<Vec<Entry>>;
+}
+
+struct ArchivedEntries(Arc<dyn ArchiveSource>);
 
 impl Debug for ArchivedEntries {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -114,8 +125,14 @@ impl LogReader {
         self.shared.state.read().start.previous_index + 1
     }
 
+    /// Returns the index of a committed configuration entry that needs no read of the archive, or 0.
+    /// No later one is archived.
+    pub fn get_start_configuration_index(&self) -> u64 {
+        self.shared.state.read().start.get_hard_state().configuration_index
+    }
+
     /// Sets the source of the entries before the first index. Only the first call has an effect.
-    pub fn set_archive(&self, archive: Arc<dyn LogSource + Send + Sync>) {
+    pub fn set_archive(&self, archive: Arc<dyn ArchiveSource>) {
         _ = self.shared.archive.set(ArchivedEntries(archive));
     }
 
@@ -386,7 +403,9 @@ impl LogSource for LogReader {
             (Some(entry), _) if (entry.index, entry.index + 1) == (first_index, end_index) => {
                 Ok(vec![entry.clone()])
             }
-            (_, Some(archive)) => archive.0.read_entries(first_index, end_index, max_bytes),
+            (_, Some(archive)) => {
+                archive.0.read_archived_entries(&start, first_index..end_index, max_bytes)
+            }
             (_, None) => {
                 Err(io::Error::other(format!("entry {first_index} is only in the archive")))
             }

@@ -53,6 +53,11 @@ impl LogStart {
         Ok(Self { sequence: self.sequence, previous_index, terms, configuration })
     }
 
+    /// Returns whether `entry` is before the start, and has the term of the log's entry.
+    pub fn has_entry(&self, entry: &Entry) -> bool {
+        entry.index <= self.previous_index && entry.term == self.get_term(entry.index)
+    }
+
     /// `index` is at most `previous_index`.
     pub(super) fn get_term(&self, index: u64) -> u64 {
         self.terms[..self.terms.partition_point(|term| term.0 <= index)]
