@@ -21,7 +21,7 @@ height through the local section list, and each page that is read is compared wi
 A store therefore need not be trusted, and is never listed.
 
 Sections end at about 128 KiB, so an object has about 16 MiB. A section cannot split a block, so a
-run of large replay blocks makes an object several times larger. It is built in memory.
+run of large replay blocks makes an object several times larger. It is encoded twice, once for its index and once as a stream.
 
 ## The start of the log
 
@@ -31,7 +31,7 @@ entry. It is the one file that cannot be derived locally, so there are two copie
 a segment is removed.
 
 Reads below the start go through the same log interface as before. No reader of history
-knows about the archive, except that it may get `NEEDS_ARCHIVE`.
+knows about the archive, except that it may get an `ArchiveError`.
 
 ## Removal
 
@@ -73,8 +73,8 @@ test's next step delayed by 1.5 s, 2 of 2 runs failed with that message, and non
 original failure was kept, so its cause is inferred.
 
 The same race could replace a verified copy, after its segments were removed, with a write that nobody has read
-back. A write now creates the object only if it is absent: with a hard link, or with `If-None-Match`. A store that has neither
-gets a `HEAD` and a plain write, which leaves the race there. The test is unchanged.
+back. A write now creates the object only if it is absent: with a hard link, or with `If-None-Match`. A mount without hard links, and a bucket that answers 501,
+get a check and a plain write, which leaves the race there. The test is unchanged.
 
 ## A start read archived entries
 
@@ -113,7 +113,7 @@ The only voter of a region still confirms its snapshot by executing from block 1
 
 - **Unreadable `log-start`.** Two copies that the device failed to read were removed like corrupt ones. After such a transient fault on every replica, none knew where its log began, and the region did not recover. A start now fails until a read succeeds.
 - **Retained logs.** A generation shares its earlier segments with the log, and archiving removed them. It now waits while a generation exists, and an installation then keeps the log's start.
-- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them, which only makes it more cautious.
+- A new leader looks for a restore in all blocks that no checkpoint covers. It once assumed one at the last archived block if the archive failed, which was [bug 302](bugs/bug-302-restore-hidden-by-archive-outage.md).
 
 ## The creation time of a rebuilding replica
 
@@ -126,3 +126,44 @@ until the block arrives, because it cannot tell whether they are of another clus
 A region lost two of three disks, and its backup ended below the third's local log. Every block existed, on that disk or in the archive, but `backup create --from-disk` read only the disk, and refused the gap.
 It now takes the missing blocks from the destinations in the replica's configuration. It does not use the sections, which may be as damaged as the rest of that disk. Each page must have the hash in its object's index,
 and each entry the term that `log-start` has for it, which excludes the objects of a history that a restore gave up. A deliberate forgery is found when the restore verifies the backup.
+
+## Which store counts
+
+Release 0.4.0 asked only whether the objects under one segment could be read back. An empty mount point passes that test (bug 301), and so does a
+destination that lacks all older objects (bug 303).
+
+| Option | Objection |
+|---|---|
+| Require the preceding object | The first object has none. With a second destination, the whole archive would be copied into the mount point |
+| Record the directory's device and inode | Both change at a remount of NFS, and a bucket has neither |
+| Have the operator create a marker | Every existing archive would stop at the upgrade |
+| **A marker with a random id, created at the first contact and recorded in the data directory, and a check of every object's index** | A replica that has no record and a whole local log, and first meets the mount point, takes it for the store. Nothing that it can observe differs from a new store |
+
+A store with another marker is adopted if it has the last removed object, so an upgrade during an unmount heals by itself. The check of all indexes would
+take 55 hours for 10 million objects at 20 ms (calculated), so its progress is recorded, and a start repeats only the last 4,096. One object that
+was seen and is now missing starts it again from the first. An older object that vanishes is found by a read or by the audit of one object a minute.
+
+A defect blocks removal for its destination until it is mended. That can fill the local disk, but an alert comes long before, and the alternative deletes more data into a store that is known to lose some.
+
+## Two histories in one store
+
+| Name of an object | Objection |
+|---|---|
+| With the epoch | Rolled-back disks start a second history in the same epoch. Release 0.4.0 has used the plain name in later epochs |
+| With the hash of its last section | A rebuild and `backup create --from-disk` have no sections, and could not find it without a listing |
+| **The plain name, or else the next free suffix** | Two further reads to learn that an object is absent |
+
+An object counts as given up only if every page has its hash, it is not a misplaced part of this history, and the log has a recovery or an unproven election.
+Anything else is reported as altered, as before. In a region with such an event, a consistent forgery is therefore only superseded and logged, if another copy exists.
+
+## Threads, errors and sizes
+
+Each destination has an uploader task, and its own threads: a runtime for a bucket, and a thread for each call to a directory, of which at most 16 may hang. A store's
+failure is a `StoreError`. Only `Unavailable` stops reads, and any answer about the marker ends that. A failed read of the log is an `ArchiveError`.
+
+An object has 128 sections whatever their size, because replicas of 0.4.0 must build the same bytes. Splitting large ones would have needed a new format, and multipart
+uploads another permission. So one `PutObject` streams the object with an unsigned payload, and reads take ranges. `object_store` only signs: its client buffers an upload,
+and maps `NoSuchBucket` and `NoSuchKey` to one error. Amazon's reference for `GetObject` says that a missing key gives 403 without `s3:ListBucket`, and that for
+`If-None-Match` that 412 means that the object exists, and that a 409 should be repeated.
+
+The scrub and a rebuild still read the archive on the maintenance thread, so a slow store delays that thread by the duration of one step.

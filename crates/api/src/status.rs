@@ -148,7 +148,8 @@ pub struct Storage {
     /// The height up to which every archive destination is known to have the blocks, or 0.
     #[serde(default)]
     pub archived_height: u64,
-    /// Each archive destination that is down, and each object that is missing or altered.
+    /// Each archive destination that is down or gets no uploads, and each object that is missing,
+    /// unreadable or altered.
     #[serde(default)]
     pub archive_problems: Vec<String>,
     /// How often corruption was detected since the directory was formatted.

@@ -1,11 +1,14 @@
 //! A destination that is unmounted, incomplete, read-only or partly unreadable, or that has the objects
 //! of a history that a restore gave up.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::{Context, Waker};
 
 use zledger_replica::{ArchiveDestination, DiskOrigin, MemoryArchive};
 use zledger_storage::Disk;
+use zledger_types::BankId;
 
 use crate::archive::{
     create_region, get_storage, resend_first, wait_for_problem, wait_until_removed,
@@ -215,4 +218,24 @@ fn history_after_a_restore_is_archived_beside_the_one_that_it_gave_up() {
     region.start(2);
     region.check_history();
     wait_until_healthy(&mut region, lost_height);
+}
+
+#[test]
+fn large_lookup_waits_for_the_archive_only_on_its_threads() {
+    let (mut region, _store) = create_archived_region();
+    region.settings.scrub_bytes_per_second = 0;
+    region.start_all();
+    let leader = region.wait_for_leader();
+    region.run_for(5000);
+    // That actor runs the jobs of all reader threads here.
+    region.machines[leader].are_calls_stalled = true;
+    let get_id = |number| build_transfer(number, get_account(0, 2)).get_key().unwrap().id;
+    let service = region.get_service(leader);
+    let mut lookup = pin!(service.read_transfers(BankId(1), (0..100).map(get_id).collect()));
+    for _ in 0..10 {
+        assert!(lookup.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        region.run_for(50);
+    }
+    region.machines[leader].are_calls_stalled = false;
+    assert!(region.run_to_completion(lookup).unwrap().iter().all(|records| records.len() == 1));
 }
