@@ -12,6 +12,8 @@ use crate::history::{Files, HashedFile};
 
 /// Consecutive channel batches share one read, of about 60 kB, and one range proof.
 const READ_AHEAD_COUNT: u64 = 8;
+/// The most resolved channel batches that stay for the indexer. Each is read to decide that.
+const MAX_RETAINED_COUNT: usize = 256;
 
 /// A position in the outbox of one channel.
 #[derive(Default)]
@@ -64,12 +66,12 @@ impl Files {
         for ((peer, end_index), resolved_count) in
             self.peers.iter().zip(first_needed_channel_batches).zip(resolved_counts)
         {
-            // A start does not know which batches are discarded, so they only fail to be read.
-            let is_needed = |index| {
+            // After a start, one that was discarded or has a cancelled hold fails its verification.
+            let is_needed = |&index: &u64| {
                 read_batch(&peer.holds, index).is_ok_and(|it| get_end(&it) > resolved_count)
             };
-            let indexes = peer.holds.records.get_first_index().min(*end_index)..*end_index;
-            *end_index = find_first(indexes, |index| Ok(is_needed(index))).unwrap_or(*end_index);
+            let indexes = (peer.holds.records.get_first_index()..*end_index).rev();
+            *end_index -= indexes.take(MAX_RETAINED_COUNT).take_while(is_needed).count() as u64;
         }
     }
 }
