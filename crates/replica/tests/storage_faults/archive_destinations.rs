@@ -223,7 +223,8 @@ fn history_after_a_restore_is_archived_beside_the_one_that_it_gave_up() {
 #[test]
 fn large_lookup_waits_for_the_archive_only_on_its_threads() {
     let (mut region, _store) = create_archived_region();
-    region.settings.scrub_bytes_per_second = 0;
+    // The scrub and the indexes would fill the cache.
+    region.machines.iter_mut().for_each(|machine| machine.is_maintenance_stalled = true);
     region.start_all();
     let leader = region.wait_for_leader();
     region.run_for(5000);
