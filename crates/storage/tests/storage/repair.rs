@@ -4,7 +4,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{
-    Disk, Log, LogOptions, LogRepair, MemoryDisk, RepairStep, Salvage, ScrubCursor, find_stream_end,
+    ArchiveSource, Disk, Log, LogOptions, LogRepair, LogStart, MemoryDisk, RepairStep, Salvage,
+    ScrubCursor, find_stream_end,
 };
 
 use crate::support::*;
@@ -97,6 +98,20 @@ fn read_log(disk: &MemoryDisk) -> io::Result<(HardState, Vec<Entry>)> {
     let mut cursor = ScrubCursor::default();
     while reader.verify_next(&mut cursor)?.is_some() {}
     Ok((writer.get_hard_state(), reader.read_entries(1, reader.get_last_index() + 1, u64::MAX)?))
+}
+
+/// An archive that is a whole copy of the log.
+struct LogArchive(zledger_storage::LogReader);
+
+impl ArchiveSource for LogArchive {
+    fn read_archived_entries(
+        &self,
+        _start: &LogStart,
+        indexes: std::ops::Range<u64>,
+        max_bytes: u64,
+    ) -> std::io::Result<Vec<Entry>> {
+        self.0.read_entries(indexes.start, indexes.end, max_bytes)
+    }
 }
 
 #[test]
@@ -231,7 +246,7 @@ fn archived_segments_are_removed_despite_crashes_and_corruption() {
         let (_, archive) = Log::open(share_disk(&disk.deep_copy()), OPTIONS).unwrap();
         let open_log = || {
             let (_, reader) = Log::open(share_disk(disk), OPTIONS)?;
-            reader.set_archive(std::sync::Arc::new(archive.clone()));
+            reader.set_archive(std::sync::Arc::new(LogArchive(archive.clone())));
             io::Result::Ok(reader)
         };
         let discard_all = || {
