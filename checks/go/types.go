@@ -236,6 +236,7 @@ type approvalSubject struct {
 		Item     supplyItem
 	}
 	Threshold *thresholdChange
+	Directory *[]directoryChange `version:"5"`
 }
 
 type thresholdChange struct {

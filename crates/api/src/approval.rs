@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use crate::{AccountId, Amount, BulkIssuanceItem, Currency, RegionName};
+use crate::{AccountId, Amount, BulkIssuanceItem, Currency, DirectoryChange, RegionName};
 
 /// A treasury credential's approval of one later request by another treasury credential.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,6 +40,12 @@ pub enum ApprovalSubject {
     },
     /// The command `set_approval_threshold`.
     Threshold(ThresholdChange),
+    /// The command `change_directory`, from protocol version 5.
+    Directory {
+        /// From 1 to 8,192 changes, in the command's order.
+        #[schema(min_items = 1, max_items = 8192)]
+        changes: Vec<DirectoryChange>,
+    },
 }
 
 /// A new threshold for one currency.

@@ -21,6 +21,7 @@ use zledger_types::{
     ProtocolVersion, Reason, RegionId, Transfer,
 };
 
+pub use self::approvals::start_time_epoch;
 pub use self::commands::{record_debited_banks, stop_local_writes};
 pub use self::drain::count_down_drain_limits;
 pub use self::link::compute_send_limit;

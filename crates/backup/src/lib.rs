@@ -18,6 +18,7 @@ mod restore;
 mod source;
 mod surviving_log;
 mod tail;
+pub mod thresholds;
 mod verify;
 
 pub use archive::{Archive, Manifest};

@@ -282,6 +282,7 @@ pub async fn prepare_readmission(
 
     let mut lost_writes = list_lost_writes(genesis, &backup.ledger, &peers, &receipts);
     lost_writes.extend(sources.list_missing_suspensions(&backup.ledger).await?);
+    lost_writes.extend(sources.list_missing_thresholds(&backup.ledger).await?);
     let credentials = &backup.ledger.administration().credentials;
     let revoked = list_revocations(&receipts).filter(|id| !credentials.revoked.contains_key(id));
     clearance.credential_changes.revoked.extend(revoked.map(|id| Hash(id.0)));

@@ -10,8 +10,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
-    Checkpoint, Command, Concealment, Genesis, Hash, Head, HoldBatch, NumberedHold, Outcome,
-    ProtocolVersion, Reason, RegionId, Request, Transfer,
+    Checkpoint, Command, Concealment, Genesis, Hash, Head, HoldBatch, LedgerTime, NumberedHold,
+    Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -173,7 +173,7 @@ impl Ledger {
     /// Executes the next block. After an error from `outbox`, the state must be discarded.
     pub fn execute(&mut self, block: &Block, outbox: &mut impl Outbox) -> io::Result<Execution> {
         let height = self.height() + 1;
-        self.chain.time_ms = self.chain.time_ms.max(block.time_ms);
+        self.advance_time(block.time_ms);
         self.balances.accounts.begin_block(height);
         let (mut results, mut checkpoints) = (BlockResults::default(), Vec::new());
         results.outcomes.reserve_exact(block.requests.len());
@@ -203,6 +203,16 @@ impl Ledger {
         let signing_point =
             block.is_signing_point.then(|| self.add_signing_point(outbox)).transpose()?;
         Ok(Execution { header, header_hash, results, tree, checkpoints, signing_point })
+    }
+
+    fn advance_time(&mut self, time_ms: u64) {
+        let (previous, time) =
+            (LedgerTime::unpack(self.chain.time_ms), LedgerTime::unpack(time_ms));
+        let administration = &mut self.cross_region.administration;
+        if time.epoch > previous.epoch && administration.protocol_version >= ProtocolVersion::V5 {
+            Arc::make_mut(administration).approvals.rewind_to(time.unix_ms);
+        }
+        self.chain.time_ms = self.chain.time_ms.max(time_ms);
     }
 
     fn execute_request(

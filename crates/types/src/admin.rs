@@ -166,6 +166,7 @@ impl AdminAction {
             Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
             Self::DecideHolds(_) | Self::SetRecoveryQuorum(_) => ProtocolVersion::V4,
             Self::DeclareLoss { .. } => ProtocolVersion::V4,
+            Self::Approve(ApprovalSubject::Directory(_)) => ProtocolVersion::V5,
             Self::Approve(_) | Self::SetApprovalThreshold(_) => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
@@ -206,6 +207,7 @@ impl AdminAction {
             Self::Approve(ApprovalSubject::Issuance(..)) => "approve_issuance",
             Self::Approve(ApprovalSubject::Redemption(..)) => "approve_redemption",
             Self::Approve(ApprovalSubject::Threshold(_)) => "approve_threshold",
+            Self::Approve(ApprovalSubject::Directory(_)) => "approve_directory",
             Self::SetApprovalThreshold(_) => "set_approval_threshold",
             Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
             Self::SetSuspension { .. } => "resume_bank",

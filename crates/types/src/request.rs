@@ -144,7 +144,7 @@ impl Request {
         match self.get_operation() {
             Self::IssueBulk(issuance) => issuance.items.len().max(1),
             Self::Administer(command) => match &command.action {
-                AdminAction::Approve(subject) => subject.get_items().len().max(1),
+                AdminAction::Approve(subject) => subject.count_items().max(1),
                 _ => 1,
             },
             _ => 1,

@@ -25,7 +25,7 @@ UNSENT_COMMANDS = {
     *("RemoveSettlementAccount", "SetDebitScope", "SetRecoveryQuorum", "DeclareLoss"),
 }
 # Such a sample has the first variant of its nested enum, which is an unsent command.
-UNSENT_DEFAULTS = ("/Administer=6", "/ChangeDirectory=5")
+UNSENT_DEFAULTS = ("/Administer=6", "/ChangeDirectory=5", "/Directory=3")
 
 
 def is_receivable(path: str) -> bool:

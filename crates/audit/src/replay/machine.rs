@@ -242,6 +242,9 @@ impl Machine {
         require_rule(epoch <= self.administration.time_epoch, || {
             format!("block {height} is in time epoch {epoch}, which no recorded reset started")
         })?;
+        if epoch > LedgerTime::unpack(self.time_ms).epoch {
+            rules::start_time_epoch(&mut self.administration, get_unix_ms(header.time_ms));
+        }
         (self.last_hash, self.time_ms) = (header.compute_hash(), header.time_ms);
         self.headers.push(self.last_hash);
         Ok(())

@@ -1,8 +1,8 @@
 //! The thresholds of issuances and redemptions, and the approvals that exceed them.
 
 use zledger_types::{
-    Administration, Approval, ApprovalSubject, ApprovalThreshold, CredentialId, Principal, Reason,
-    Request, ThresholdChange,
+    Administration, Approval, ApprovalSubject, ApprovalThreshold, CredentialId, DirectoryChange,
+    Principal, ProtocolVersion, Reason, Request, ThresholdChange,
 };
 
 use super::{BlockRules, DAY_MS, require, require_valid, senders};
@@ -37,7 +37,8 @@ impl BlockRules<'_> {
             settings.approvals.open.retain(|approval| approval.subject != subject);
             return Ok(());
         }
-        let Some(threshold) = settings.approvals.thresholds.get_mut(&subject.get_currency()) else {
+        let thresholds = &mut settings.approvals.thresholds;
+        let Some(threshold) = subject.get_currency().and_then(|it| thresholds.get_mut(&it)) else {
             return post();
         };
         let day = self.unix_ms / DAY_MS;
@@ -61,14 +62,14 @@ impl BlockRules<'_> {
         approver: CredentialId,
     ) -> Result<(), Reason> {
         require(is_treasury(settings, approver), Reason::RoleMismatch)?;
-        let item_count = subject.get_items().len();
+        let item_count = subject.count_items();
         require_valid(item_count > 0 || matches!(subject, ApprovalSubject::Threshold(_)))?;
         require_valid(item_count <= MAX_ITEMS_PER_APPROVAL)?;
         let mut kept: Vec<_> = (settings.approvals.open.iter())
             .filter(|approval| approval.subject != *subject && self.is_usable(settings, approval))
             .cloned()
             .collect();
-        let total = kept.iter().fold(item_count, |sum, it| sum + it.subject.get_items().len());
+        let total = kept.iter().fold(item_count, |sum, it| sum + it.subject.count_items());
         require_valid(kept.len() < MAX_APPROVAL_COUNT && total <= MAX_TOTAL_ITEM_COUNT)?;
         kept.push(Approval { subject: subject.clone(), approver, time_ms: self.unix_ms });
         settings.approvals.open = kept;
@@ -86,12 +87,30 @@ impl BlockRules<'_> {
         require(self.is_approved(settings, &subject, sender), Reason::ApprovalRequired)?;
         let approvals = &mut settings.approvals;
         approvals.open.retain(|approval| approval.subject != subject);
-        approvals.thresholds.remove(&change.currency);
+        if change.amount.is_none() || settings.protocol_version < ProtocolVersion::V5 {
+            approvals.thresholds.remove(&change.currency);
+        }
         if let Some(amount) = change.amount {
-            let threshold = ApprovalThreshold { amount, day: 0, used_amount: 0 };
-            approvals.thresholds.insert(change.currency, threshold);
+            let unused = ApprovalThreshold { amount, day: 0, used_amount: 0 };
+            approvals.thresholds.entry(change.currency).or_insert(unused).amount = amount;
         }
         Ok(())
+    }
+
+    /// Returns the subject of the approval that `changes` use up, if they have one.
+    pub(super) fn evaluate_directory_approval(
+        &self,
+        settings: &Administration,
+        changes: &[DirectoryChange],
+        sender: CredentialId,
+    ) -> Result<Option<ApprovalSubject>, Reason> {
+        let subject = ApprovalSubject::Directory(changes.to_vec());
+        let is_approved = self.is_approved(settings, &subject, sender);
+        let is_exempt = settings.protocol_version < ProtocolVersion::V5
+            || settings.approvals.thresholds.is_empty()
+            || !changes.iter().any(senders::is_routing_change);
+        require(is_approved || is_exempt, Reason::ApprovalRequired)?;
+        Ok(is_approved.then_some(subject))
     }
 
     fn is_approved(
@@ -112,4 +131,17 @@ impl BlockRules<'_> {
 
 fn is_treasury(settings: &Administration, id: CredentialId) -> bool {
     settings.credentials.issued.get(&id).is_some_and(|it| it.principal == Principal::Treasury)
+}
+
+/// Applies the first block of a new time epoch, whose Unix time is `unix_ms`, before its events.
+pub fn start_time_epoch(settings: &mut Administration, unix_ms: u64) {
+    if settings.protocol_version < ProtocolVersion::V5 {
+        return;
+    }
+    settings.approvals.open.retain(|approval| unix_ms >= approval.time_ms);
+    for threshold in settings.approvals.thresholds.values_mut() {
+        if threshold.day * DAY_MS > unix_ms {
+            threshold.day = unix_ms / DAY_MS;
+        }
+    }
 }

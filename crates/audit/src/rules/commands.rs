@@ -77,7 +77,9 @@ impl BlockRules<'_> {
                 settings.credentials.revoked.entry(credential).or_insert(height);
             }
             AdminAction::ChangeDirectory(ref changes) => {
+                let used = self.evaluate_directory_approval(settings, changes, sender)?;
                 settings.directory = Some(Arc::new(self.derive_directory(settings, changes)?));
+                settings.approvals.open.retain(|it| Some(&it.subject) != used.as_ref());
                 settings.debit_scopes.extend(changes.iter().filter_map(|change| match *change {
                     DirectoryChange::SetDebitScope(bank, scope) => Some((bank, scope)),
                     _ => None,

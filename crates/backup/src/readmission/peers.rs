@@ -165,6 +165,13 @@ impl<'a> Peers<'a> {
         try_join_all(self.regions.iter().map(read_peer)).await
     }
 
+    /// Lists the thresholds of peers for which `backup` has a higher one or none.
+    pub async fn list_missing_thresholds(&self, backup: &Ledger) -> Result<Vec<LostWrite>> {
+        let own = backup.administration().approvals.thresholds.iter();
+        let own = own.map(|(&currency, threshold)| (currency, threshold.amount)).collect();
+        crate::thresholds::list_missing_thresholds(self.client, self.list_names(), &own).await
+    }
+
     /// Lists the banks that peers have suspended, and `backup` has not.
     pub async fn list_missing_suspensions(&self, backup: &Ledger) -> Result<Vec<LostWrite>> {
         let mut regions_by_bank = BTreeMap::<_, Vec<_>>::new();

@@ -5,6 +5,7 @@ use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
 use jiff::Timestamp;
 use serde_json::json;
+use zledger_backup::thresholds::{list_missing_thresholds, read_thresholds};
 use zledger_backup::{RecoveryOptions, RecoveryReport, run_recovery};
 use zledger_config::load_trust_root;
 
@@ -83,6 +84,16 @@ pub fn run(Arguments { command: Command::Recover(arguments), options }: Argument
     bar.finish_and_clear();
     if report.may_have_lost_blocks {
         super::backup::warn_of_loss(report.base_height);
+        let peers = report.seen_heights.keys().map(String::as_str);
+        match run_to_completion(async {
+            let own = read_thresholds(&session.client, name).await?;
+            list_missing_thresholds(&session.client, peers, &own).await
+        }) {
+            Ok(writes) => writes.iter().for_each(|it| eprintln!("warning: {}", it.detail)),
+            Err(error) => {
+                eprintln!("warning: the approval thresholds were not compared: {error:#}")
+            }
+        }
     }
     if arguments.resume_local_writes {
         eprintln!(

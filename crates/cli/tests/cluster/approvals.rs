@@ -47,6 +47,14 @@ async fn supply_above_the_threshold_needs_a_second_credential() {
     let approval = trail.lines().find(|line| line.contains("approve_redemption")).unwrap();
     assert!(["treasury", "sg:1:1", "200"].iter().all(|it| approval.contains(it)), "{trail}");
 
+    let routing = "bank set 1 --bic AAAASGSG --region sg";
+    assert_unapproved(&format!("admin {routing}")).await;
+    run(&format!("admin approve {routing} --credential approver")).await;
+    assert!(run("admin threshold show").await.contains("AAAASGSG"));
+    run(&format!("admin {routing}")).await;
+    let trail = run("audit-trail --region sg --kind directory --credential auditor").await;
+    assert!(trail.contains("approve_directory"), "{trail}");
+
     let item = BulkIssuanceItem { account: "sg:1:1".into(), amount: "1".into() };
     let (currency, items) = (CURRENCY.into(), vec![item; MAX_BATCH_SIZE]);
     let bulk = BulkIssuanceRequest { id: Uuid::new_v4(), currency, items, reference: None };

@@ -46,6 +46,9 @@ impl Renderer {
             ApprovalSubject::Threshold(change) => {
                 api::ApprovalSubject::Threshold(render_threshold_change(change))
             }
+            ApprovalSubject::Directory(ref changes) => api::ApprovalSubject::Directory {
+                changes: changes.iter().map(|it| self.render_directory_change(it)).collect(),
+            },
         }
     }
 

@@ -55,8 +55,15 @@ impl Renderer {
                         let change = render_threshold_change(change);
                         command = Some(api::AdminAction::SetApprovalThreshold(change));
                     }
-                    AdminAction::Approve(ref subject) => {
-                        let currency = subject.get_currency();
+                    AdminAction::Approve(ApprovalSubject::Directory(ref changes)) => {
+                        let changes = changes.iter().map(|it| self.render_directory_change(it));
+                        command =
+                            Some(api::AdminAction::ChangeDirectory { changes: changes.collect() });
+                    }
+                    AdminAction::Approve(
+                        ref subject @ (ApprovalSubject::Issuance(currency, _)
+                        | ApprovalSubject::Redemption(currency, _)),
+                    ) => {
                         money = Some((subject.sum_amounts(), currency));
                         match subject.get_items() {
                             &[(sole_account, _)] => account = Some(sole_account),
@@ -217,7 +224,7 @@ impl Renderer {
         }
     }
 
-    fn render_directory_change(&self, change: &DirectoryChange) -> api::DirectoryChange {
+    pub(super) fn render_directory_change(&self, change: &DirectoryChange) -> api::DirectoryChange {
         use api::DirectoryChange as Change;
 
         match *change {

@@ -20,7 +20,8 @@ use crate::{
 /// Records a command in this region's chain, with the sender's credential id.
 ///
 /// Only the treasury may change BICs, settlement accounts and approval thresholds, and it may add
-/// banks too. Every other command is the operator's.
+/// banks too. While a threshold is set, those changes need an approval. Every other command is the
+/// operator's.
 #[utoipa::path(
     post, path = "/v1/admin/commands", request_body = api::AdminRequest,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))

@@ -14,7 +14,8 @@ use crate::{
     validate::Validator,
 };
 
-/// Lets another treasury credential send one issuance, redemption or change of a threshold.
+/// Lets another treasury credential send one issuance, redemption, or change of a threshold or of the
+/// directory.
 ///
 /// The approval lasts 24 hours, or until its credential is revoked, and replaces an open one with the
 /// same subject. A request that lacks a required approval is `rejected` with `approval_required`.
@@ -51,7 +52,7 @@ pub(crate) async fn get_approvals<B: Backend>(
     check_role(principal, Operation::ReadApprovals)?;
     let (settings, region) = (service.backend.read_settings().await?, service.region);
     let open = settings.administration.approvals.open.iter();
-    let item_count = open.map(|approval| approval.subject.get_items().len()).sum();
+    let item_count = open.map(|approval| approval.subject.count_items()).sum();
     service
         .render_reply(item_count, move |renderer| Ok(renderer.render_approvals(region, &settings)))
         .await

@@ -20,6 +20,13 @@ use crate::{
 };
 
 impl Validator {
+    pub(super) fn validate_directory_changes(
+        &self,
+        changes: Vec<api::DirectoryChange>,
+    ) -> Result<Vec<DirectoryChange>> {
+        validate_list("changes", changes, |change| validate_directory_change(&self.genesis, change))
+    }
+
     pub fn validate_action(&self, action: api::AdminAction) -> Result<AdminAction> {
         Ok(match action {
             api::AdminAction::SetLinkSettings(document) => {
@@ -46,8 +53,7 @@ impl Validator {
                 AdminAction::SetLimits(validate_limit_change(bank, limits)?)
             }
             api::AdminAction::ChangeDirectory { changes } => {
-                let validate = |change| validate_directory_change(&self.genesis, change);
-                AdminAction::ChangeDirectory(validate_list("changes", changes, validate)?)
+                AdminAction::ChangeDirectory(self.validate_directory_changes(changes)?)
             }
             api::AdminAction::SuspendBank { bank } => {
                 AdminAction::SetSuspension { bank: validate_bank(bank)?, is_suspended: true }

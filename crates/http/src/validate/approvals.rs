@@ -24,6 +24,9 @@ impl Validator {
             api::ApprovalSubject::Threshold(change) => {
                 ApprovalSubject::Threshold(validate_threshold_change(change)?)
             }
+            api::ApprovalSubject::Directory { changes } => {
+                ApprovalSubject::Directory(self.validate_directory_changes(changes)?)
+            }
         })
     }
 }

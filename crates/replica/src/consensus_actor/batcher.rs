@@ -9,6 +9,7 @@
 //! delivery batch takes a second sync, so the next one takes no deliveries if requests are waiting.
 //! See `journal/replay-pacing.md`.
 
+mod approvals;
 mod drain_clock;
 mod head_secret;
 mod holds;
@@ -19,10 +20,11 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    AdminAction, Block, Command, Control, DirectoryChange, Now, Position, RegionId, Request,
-    Transfer,
+    AdminAction, Administration, Block, Command, Control, DirectoryChange, Now, Position, RegionId,
+    Request, Transfer,
 };
 
+pub(super) use self::approvals::is_dated_by_approvals;
 use self::drain_clock::DrainClock;
 pub(crate) use self::head_secret::HeadSecretProposal;
 use self::holds::{Holds, group_holds};
@@ -103,6 +105,12 @@ pub(super) struct RoundTime {
     pub is_paused: bool,
     /// Whether `time_ms` may be in the past, so that no block starts the epoch of a time reset.
     pub is_behind: bool,
+    /// Whether ledger time is after a time that may be the true one.
+    pub is_ahead: bool,
+    /// Whether too few regions have `time_ms` for money to be booked at it. Deliveries then wait.
+    pub is_disputed: bool,
+    /// The last executed block, and the settings as of that or a later one.
+    pub settings: (u64, Arc<Administration>),
 }
 
 impl RoundTime {
@@ -126,6 +134,8 @@ pub(super) struct Batcher {
     keys: RecentKeys,
     /// The block of the last member command, which outdates the check of any other.
     member_command_height: u64,
+    /// The last block that can have added a threshold or an approval.
+    approvals_height: u64,
     repeats: RepeatFilter,
     intake: Intake,
     holds: Holds,
@@ -153,6 +163,7 @@ impl Batcher {
             region,
             keys: RecentKeys::new(last_height),
             member_command_height: 0,
+            approvals_height: last_height,
             repeats: RepeatFilter::default(),
             intake,
             holds: Holds::default(),
@@ -448,6 +459,9 @@ impl Batcher {
                 if matches!(&request, Request::Administer(it) if outdates_checks(&it.action)) {
                     self.keys.raise_floor(height);
                 }
+                if approvals::is_approvals_command(&request) {
+                    self.approvals_height = height;
+                }
                 if let Request::Transfer(transfer) = &request {
                     self.keys.record_payment(origin, transfer, height);
                 }
@@ -464,6 +478,9 @@ impl Batcher {
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
         requests.iter().any(|request| match request {
+            Request::Transfer(_) | Request::Cancel(_) if time.is_disputed => true,
+            _ if time.is_disputed && request.is_supply_change() => true,
+            _ if approvals::is_undecidable(request, time, self.approvals_height) => true,
             Request::Transfer(it) => {
                 time.is_undecidable(it) && it.credit_account.region() == self.region
             }
@@ -498,7 +515,7 @@ impl Batcher {
     }
 
     fn can_propose_delivery_batch(&self) -> bool {
-        self.has_time()
+        self.time.as_ref().is_some_and(|time| !time.is_disputed)
             && self.unexecuted.iter().filter(|block| block.has_delivery_batch).count()
                 < MAX_UNEXECUTED_DELIVERY_BATCH_COUNT
     }

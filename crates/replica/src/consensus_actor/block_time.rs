@@ -104,6 +104,7 @@ impl ConsensusActor {
         let is_waiting = self.poll_confirmation(now);
         let clock = self.context.clock.lock();
         let (mut status, has_reference) = (clock.estimate_own_time(now), clock.has_reference());
+        let is_disputed = clock.is_disputed(now);
         drop(clock);
         let is_paused = status.source == TimeSource::None;
         self.clock.paused_since_us.take_if(|_| !is_paused);
@@ -126,19 +127,20 @@ impl ConsensusActor {
         let is_behind = is_waiting
             || unix_ms < if has_reference { status.unix_ms } else { status.wall_clock_ms }
             || status.region_skew_ms.is_some_and(|it| it < -(CLOCK_TOLERANCE_MS as i64));
-        let epoch = match is_behind {
-            true => executed.epoch,
-            false => self.context.history.get_view().administration.time_epoch,
-        };
+        let history = &self.context.history;
+        let settings = (history.get_height(), history.get_view().administration.clone());
+        let epoch = if is_behind { executed.epoch } else { settings.1.time_epoch };
         let time = if unix_ms == 0 { LedgerTime::default() } else { LedgerTime { epoch, unix_ms } };
+        let ledger_ms = time.max(executed).unix_ms;
+        let undecidable_deadlines_ms = find_undecidable_deadlines(&status, ledger_ms);
         can_order.then(|| RoundTime {
             time_ms: time.pack(),
             is_paused,
             is_behind,
-            undecidable_deadlines_ms: find_undecidable_deadlines(
-                &status,
-                time.max(executed).unix_ms,
-            ),
+            is_ahead: undecidable_deadlines_ms.start < ledger_ms,
+            is_disputed: is_disputed && !is_waiting,
+            settings,
+            undecidable_deadlines_ms,
         })
     }
 

@@ -3,7 +3,7 @@
 use futures_channel::oneshot;
 use zledger_types::{AdminAction, CLOCK_TOLERANCE_MS, Now, RegionId, Request};
 
-use super::batcher::Origin;
+use super::batcher::{Origin, is_dated_by_approvals};
 use super::clock::ClockMessage;
 use super::delivery::{Delivery, DeliveryKind};
 use super::{ConsensusActor, ConsensusActorMessage, Leadership, Submission};
@@ -41,10 +41,15 @@ impl ConsensusActor {
             Request::Transfer(it) => {
                 it.deadline_ms.is_some() && it.credit_account.region() == self.context.region()
             }
-            Request::Administer(it) => {
-                matches!(it.action, AdminAction::LimitDrain { .. } | AdminAction::ResetTime)
+            Request::Administer(it)
+                if matches!(it.action, AdminAction::LimitDrain { .. } | AdminAction::ResetTime) =>
+            {
+                true
             }
-            _ => false,
+            _ => is_dated_by_approvals(
+                request,
+                &self.context.history.get_view().administration.approvals,
+            ),
         });
         if !depends_on_time {
             if let Err(error) = batcher.push_submission(origin, submission, ports.now()) {

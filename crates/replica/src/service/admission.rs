@@ -2,7 +2,7 @@
 
 use zledger_types::service::ServiceError;
 use zledger_types::view::ChannelView;
-use zledger_types::{AdminAction, BankId, RegionId, Request};
+use zledger_types::{AdminAction, BankId, ProtocolVersion, RegionId, Request, ThresholdChange};
 
 use super::Service;
 use crate::Ports;
@@ -17,6 +17,7 @@ impl<P: Ports> Service<P> {
     ) -> Result<(), ServiceError> {
         self.check_own_history(requests)?;
         self.check_approval(requests)?;
+        self.check_dual_control(requests)?;
         self.check_disk_limit(requests)?;
         self.check_channels(bank, requests)
     }
@@ -42,6 +43,32 @@ impl<P: Ports> Service<P> {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Refuses the commands that the rules of version 4 would execute around the second approval.
+    fn check_dual_control(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let Some(action) = Request::find_sole_action(requests) else { return Ok(()) };
+        let administration = self.get_administration();
+        let approvals = &administration.approvals;
+        let has_usage = |currency| {
+            let threshold = approvals.thresholds.get(&currency);
+            threshold.is_some_and(|it| it.advance_to(self.get_unix_ms()).used_amount > 0)
+        };
+        let cause = match *action {
+            _ if administration.protocol_version >= ProtocolVersion::V5 => return Ok(()),
+            AdminAction::ChangeDirectory(ref changes) if approvals.is_required_for(changes) => {
+                "while a threshold is set, a change of routing needs an approval"
+            }
+            AdminAction::SetApprovalThreshold(ThresholdChange { currency, amount: Some(1..) })
+                if has_usage(currency) =>
+            {
+                "a threshold above 0 must keep today's usage"
+            }
+            _ => return Ok(()),
+        };
+        Err(ServiceError::Unsupported(format!(
+            "{cause}, which needs protocol version 5; run `zledger admin activate-version 5`"
+        )))
     }
 
     /// Refuses new cross-region transfers, which oblige later writes, unless the disk has space for

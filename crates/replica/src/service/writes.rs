@@ -232,8 +232,9 @@ impl<P: Ports> Service<P> {
                     if std::mem::replace(&mut is_lookup_current, true) {
                         return Err(ServiceError::Unavailable(
                             "the region's time is paused or unconfirmed, so it cannot tell whether \
-                             a transfer's deadline or a drain limit's end has passed. A time reset \
-                             is also refused while the clocks are behind the other regions'"
+                             a transfer's deadline, an approval's expiry or a drain limit's end has \
+                             passed, or on which day to book the request. A time reset is \
+                             also refused while the clocks are behind the other regions'"
                                 .to_owned(),
                         ));
                     }

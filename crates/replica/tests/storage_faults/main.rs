@@ -1,6 +1,7 @@
 //! Whole replicas on disks that lose power, flip bits, lose files, fill up, fail and stall.
 
 mod age;
+mod approvals;
 mod archive;
 mod archive_destinations;
 mod cancellation_fence;

@@ -1,4 +1,4 @@
-//! A model of the second approval, for requests of treasury credentials that are never revoked.
+//! A model of the second approval at the latest version, for requests of treasury credentials that are never revoked.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Default)]
 pub(super) struct Approvals {
-    /// Each threshold, with the time and amount of every unapproved request since it was set.
+    /// Each threshold, with the time and amount of every unapproved request since it was first set.
     thresholds: BTreeMap<Currency, (u64, Vec<(u64, u128)>)>,
     /// Each unused approval with its credential and time.
     open: Vec<(ApprovalSubject, CredentialId, u64)>,
@@ -43,12 +43,13 @@ impl Approvals {
         });
         let is_approved = next.open.len() < self.open.len();
         if let ApprovalSubject::Threshold(ThresholdChange { currency, amount }) = subject {
-            next.thresholds.remove(&currency);
-            next.thresholds.extend(amount.map(|amount| (currency, (amount, Vec::new()))));
+            let uses = next.thresholds.remove(&currency).map_or(Vec::new(), |it| it.1);
+            next.thresholds.extend(amount.map(|amount| (currency, (amount, uses))));
             return if is_approved { Ok(Some(next)) } else { Err(Reason::ApprovalRequired) };
         }
         if !is_approved
-            && let Some((limit, uses)) = next.thresholds.get_mut(&subject.get_currency())
+            && let Some((limit, uses)) =
+                subject.get_currency().and_then(|it| next.thresholds.get_mut(&it))
         {
             uses.retain(|it| it.0 / DAY_MS == time_ms / DAY_MS);
             uses.push((time_ms, subject.sum_amounts()));

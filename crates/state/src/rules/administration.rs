@@ -8,7 +8,7 @@ use zledger_types::{
     MAX_HOLDER_BYTES, ProtocolVersion, RECOVERY_QUORUMS, Reason, is_valid_justification,
 };
 
-use super::approvals::{record_approval, set_threshold};
+use super::approvals::{authorize_directory_change, record_approval, set_threshold};
 use super::readmission::{clear_shortfalls, record_request};
 use super::senders::check_command_sender;
 use super::{AdminContext, change_directory, require};
@@ -124,6 +124,7 @@ pub(crate) fn apply_command(
             next.listing_height.get_or_insert(context.height);
         }
         AdminAction::ChangeDirectory(changes) => {
+            authorize_directory_change(&mut next, changes, request.operator, context.time_ms)?;
             let mut directory = Arc::unwrap_or_clone(current.get_directory(context.genesis));
             changes
                 .iter()

@@ -1,8 +1,9 @@
-//! When an issuance, a redemption or a change of a threshold needs a second credential's approval.
+//! When an issuance, a redemption, or a change of a threshold or of routing needs an approval.
 
 use zledger_types::{
     Administration, Approval, ApprovalSubject, ApprovalThreshold, Approvals, CredentialId,
-    Currency, MAX_BATCH_SIZE, Principal, Reason, Request, ThresholdChange,
+    Currency, DirectoryChange, MAX_BATCH_SIZE, Principal, ProtocolVersion, Reason, Request,
+    ThresholdChange,
 };
 
 use super::require;
@@ -60,13 +61,13 @@ pub(super) fn record_approval(
     time_ms: u64,
 ) -> Result<(), Reason> {
     require_treasury(next, approver)?;
-    if let ApprovalSubject::Issuance(_, items) = subject {
-        require((1..=MAX_BATCH_SIZE).contains(&items.len()), Reason::InvalidCommand)?;
+    if let ApprovalSubject::Issuance(..) | ApprovalSubject::Directory(_) = subject {
+        require((1..=MAX_BATCH_SIZE).contains(&subject.count_items()), Reason::InvalidCommand)?;
     }
     let open = &mut next.approvals.open;
     open.retain(|it| it.is_valid(&next.credentials, time_ms) && it.subject != *subject);
     open.push(Approval { subject: subject.clone(), approver, time_ms });
-    let item_count: usize = open.iter().map(|it| it.subject.get_items().len()).sum();
+    let item_count: usize = open.iter().map(|it| it.subject.count_items()).sum();
     let has_room =
         open.len() <= Approvals::MAX_OPEN_COUNT && item_count <= Approvals::MAX_ITEM_COUNT;
     require(has_room, Reason::InvalidCommand)
@@ -83,11 +84,29 @@ pub(super) fn set_threshold(
     let index = find_approval(next, &ApprovalSubject::Threshold(change), sender, unix_ms);
     next.approvals.open.remove(index.ok_or(Reason::ApprovalRequired)?);
     let thresholds = &mut next.approvals.thresholds;
-    match change.amount.map(|amount| ApprovalThreshold { amount, day: 0, used_amount: 0 }) {
-        Some(threshold) => thresholds.insert(change.currency, threshold),
-        None => thresholds.remove(&change.currency),
-    };
+    let previous = thresholds.remove(&change.currency);
+    let (day, used_amount) = (previous.filter(|_| next.protocol_version >= ProtocolVersion::V5))
+        .map_or((0, 0), |it| (it.day, it.used_amount));
+    let threshold = change.amount.map(|amount| ApprovalThreshold { amount, day, used_amount });
+    thresholds.extend(threshold.map(|threshold| (change.currency, threshold)));
     Ok(())
+}
+
+/// Whoever routes a bank's payments can take any amount, so every threshold covers that too.
+pub(super) fn authorize_directory_change(
+    next: &mut Administration,
+    changes: &[DirectoryChange],
+    sender: CredentialId,
+    unix_ms: u64,
+) -> Result<(), Reason> {
+    let subject = ApprovalSubject::Directory(changes.to_vec());
+    if let Some(index) = find_approval(next, &subject, sender, unix_ms) {
+        next.approvals.open.remove(index);
+        return Ok(());
+    }
+    let is_required =
+        next.protocol_version >= ProtocolVersion::V5 && next.approvals.is_required_for(changes);
+    require(!is_required, Reason::ApprovalRequired)
 }
 
 fn find_approval(

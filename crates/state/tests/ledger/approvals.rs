@@ -31,6 +31,11 @@ fn create_threshold(amount: Option<u64>) -> ApprovalSubject {
     ApprovalSubject::Threshold(ThresholdChange { currency: get_euro(), amount })
 }
 
+fn create_routing_change(bank: u16) -> ApprovalSubject {
+    let change = DirectoryChange::AddIdentifier(BankId(bank), "AAAASGSG".parse().unwrap());
+    ApprovalSubject::Directory(vec![change])
+}
+
 impl Comparison {
     /// Returns a region with two treasury credentials, two empty accounts and this threshold.
     fn with_threshold(amount: u64) -> Self {
@@ -43,6 +48,12 @@ impl Comparison {
         assert_eq!(comparison.send_subject(SENDER, &create_threshold(Some(amount))), UNAPPROVED);
         assert_eq!(comparison.send_approved(&create_threshold(Some(amount))), Settled);
         comparison
+    }
+
+    fn activate_version_5(mut self) -> Self {
+        let activation = AdminAction::ActivateProtocolVersion(ProtocolVersion::V5);
+        assert_eq!(self.compare_command(OPERATOR, activation), Settled);
+        self
     }
 
     fn add_treasury(&mut self, credential: CredentialId, replaces: Option<CredentialId>) {
@@ -60,10 +71,13 @@ impl Comparison {
     }
 
     fn send_subject(&mut self, sender: CredentialId, subject: &ApprovalSubject) -> Outcome {
-        let (id, currency) = (TransferId([0; 16]), subject.get_currency());
+        let (id, currency) = (TransferId([0; 16]), get_euro());
         let request = match (subject, subject.get_items()) {
             (&ApprovalSubject::Threshold(change), _) => {
                 return self.compare_command(sender, AdminAction::SetApprovalThreshold(change));
+            }
+            (ApprovalSubject::Directory(changes), _) => {
+                return self.compare_command(sender, AdminAction::ChangeDirectory(changes.clone()));
             }
             (&ApprovalSubject::Redemption(_, (account, amount)), _) => {
                 Request::Redeem(SupplyChange { id, account, amount, currency })
@@ -197,8 +211,14 @@ fn random_requests_have_the_same_results_for_the_auditor() {
         let bulk = ApprovalSubject::Issuance(get_euro(), vec![create_item(1, amount); 20]);
         subjects.extend([create_issuance(amount), create_redemption(amount), bulk]);
     }
-    for _ in 0..20 {
+    for run_index in 0..40 {
         let mut region = Comparison::with_threshold(5);
+        if run_index == 20 {
+            subjects.extend([1, 77].map(create_routing_change));
+        }
+        if run_index >= 20 {
+            region = region.activate_version_5();
+        }
         region.add_treasury(CredentialId([3; 32]), None);
         for _ in 0..200 {
             region.region.time_ms += [0, 0, 0, 0, 1, DAY_MS / 4].choose(&mut random).unwrap();
@@ -232,4 +252,45 @@ fn request_in_the_name_of_another_role_is_rejected_from_version_5_on() {
         let request = Request::ChangeAccount(freeze).with_credential(SENDER);
         assert_eq!(region.compare_supply_change(request), expected);
     }
+}
+
+#[test]
+fn change_of_a_threshold_keeps_the_usage_of_the_day() {
+    let mut region = Comparison::with_threshold(1000).activate_version_5();
+    assert_eq!(region.send_subject(SENDER, &create_issuance(900)), Settled);
+    for amount in [0, 950] {
+        assert_eq!(region.send_approved(&create_threshold(Some(amount))), Settled);
+        assert_eq!(region.send_subject(SENDER, &create_issuance(51)), UNAPPROVED);
+    }
+    assert_eq!(region.send_subject(SENDER, &create_issuance(50)), Settled);
+}
+
+#[test]
+fn change_of_routing_needs_an_approval_while_any_threshold_is_set() {
+    let mut region = Comparison::with_threshold(1000).activate_version_5();
+    let change = create_routing_change(1);
+    assert_eq!(region.send_subject(SENDER, &change), UNAPPROVED);
+    assert_eq!(region.approve_subject(APPROVER, &change), Settled);
+    assert_eq!(region.send_subject(APPROVER, &change), UNAPPROVED);
+    assert_eq!(region.send_subject(SENDER, &create_routing_change(2)), UNAPPROVED);
+    assert_eq!(region.send_subject(SENDER, &change), Settled);
+    assert_eq!(region.send_subject(SENDER, &change), UNAPPROVED);
+    let addition = vec![DirectoryChange::AddBank { bank: BankId(77), home_region: A }];
+    assert_eq!(region.send_subject(OPERATOR, &ApprovalSubject::Directory(addition)), Settled);
+    assert_eq!(region.approve_subject(APPROVER, &ApprovalSubject::Directory(Vec::new())), INVALID);
+    assert_eq!(region.send_approved(&create_threshold(None)), Settled);
+    assert_eq!(region.send_subject(SENDER, &change), Settled);
+}
+
+#[test]
+fn time_reset_revives_no_approval_and_keeps_the_usage() {
+    let mut region = Comparison::with_threshold(100).activate_version_5();
+    region.region.time_ms = 9 * DAY_MS;
+    assert_eq!(region.send_subject(SENDER, &create_issuance(100)), Settled);
+    region.approve_subject(APPROVER, &create_issuance(500));
+    region.reset_time(DAY_MS);
+    assert_eq!(region.send_subject(SENDER, &create_issuance(1)), UNAPPROVED);
+    region.region.time_ms += 8 * DAY_MS;
+    assert_eq!(region.send_subject(SENDER, &create_issuance(500)), UNAPPROVED);
+    assert_eq!(region.send_subject(SENDER, &create_issuance(100)), Settled);
 }

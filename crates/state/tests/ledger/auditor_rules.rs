@@ -49,7 +49,7 @@ impl Comparison {
 
     /// Returns the rules of the last block.
     fn create_rules<'a>(&self, genesis: &'a Genesis) -> BlockRules<'a> {
-        let (height, unix_ms) = (self.region.ledger.height(), self.region.time_ms);
+        let (height, unix_ms) = (self.region.ledger.height(), get_unix_ms(self.region.time_ms));
         let peers = self.region.ledger.get_view().peers;
         BlockRules {
             genesis,
@@ -83,6 +83,13 @@ impl Comparison {
         };
         self.record_step(kind, result.map_or_else(Reason::as_str, |()| "applied"));
         outcome
+    }
+
+    /// Starts the first time epoch at `unix_ms`.
+    pub fn reset_time(&mut self, unix_ms: u64) {
+        self.compare_command(OPERATOR, AdminAction::ResetTime);
+        self.region.time_ms = LedgerTime { epoch: 1, unix_ms }.pack();
+        rules::start_time_epoch(&mut self.settings, unix_ms);
     }
 
     /// The auditor's accounts are not part of its `rules`, so their result is the state machine's.

@@ -1,13 +1,14 @@
-//! Dual control of the money supply: thresholds, and the approvals that exceed them.
+//! Dual control of the money supply and of routing: thresholds, and the approvals that exceed them.
 //!
 //! One treasury credential approves a request's content, and another then sends the request. So no
 //! request is ever pending, and every outcome is final.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, CredentialId, Currency};
+use crate::{AccountId, Amount, CredentialId, Currency, DirectoryChange};
 
 /// The length of the day that a threshold covers, and the lifetime of an approval.
 const DAY_MS: u64 = 86_400_000;
@@ -30,14 +31,18 @@ pub enum ApprovalSubject {
     Redemption(Currency, (AccountId, Amount)),
     /// An [`AdminAction::SetApprovalThreshold`](crate::AdminAction::SetApprovalThreshold).
     Threshold(ThresholdChange),
+    /// An [`AdminAction::ChangeDirectory`](crate::AdminAction::ChangeDirectory) with these changes in
+    /// this order, from version 5.
+    Directory(Vec<DirectoryChange>),
 }
 
 impl ApprovalSubject {
-    /// Returns the currency.
-    pub fn get_currency(&self) -> Currency {
+    /// Returns the currency, unless the subject is a change of the directory.
+    pub fn get_currency(&self) -> Option<Currency> {
         match *self {
-            Self::Issuance(currency, _) | Self::Redemption(currency, _) => currency,
-            Self::Threshold(change) => change.currency,
+            Self::Issuance(currency, _) | Self::Redemption(currency, _) => Some(currency),
+            Self::Threshold(change) => Some(change.currency),
+            Self::Directory(_) => None,
         }
     }
 
@@ -46,8 +51,13 @@ impl ApprovalSubject {
         match self {
             Self::Issuance(_, items) => items,
             Self::Redemption(_, item) => std::slice::from_ref(item),
-            Self::Threshold(_) => &[],
+            Self::Threshold(_) | Self::Directory(_) => &[],
         }
+    }
+
+    /// Returns the number of its accounts, or of its changes of the directory.
+    pub fn count_items(&self) -> usize {
+        if let Self::Directory(changes) = self { changes.len() } else { self.get_items().len() }
     }
 
     /// Returns the sum of the items' amounts.
@@ -68,9 +78,12 @@ pub struct Approval {
 }
 
 impl Approval {
+    /// How long an approval is usable.
+    pub const LIFETIME_MS: u64 = DAY_MS;
+
     /// Returns the first Unix time at which the approval is expired.
     pub fn get_expiry_ms(&self) -> u64 {
-        self.time_ms + DAY_MS
+        self.time_ms + Self::LIFETIME_MS
     }
 
     /// Returns whether the approval is usable at `unix_ms`. A time reset can precede `time_ms`.
@@ -87,7 +100,7 @@ pub struct ApprovalThreshold {
     pub amount: u64,
     /// The day that `used_amount` covers, counted from the Unix epoch.
     pub day: u64,
-    /// Their sum in that day, since the threshold was set.
+    /// Their sum in that day. Before version 5, a change of the threshold clears it.
     pub used_amount: u64,
 }
 
@@ -113,4 +126,26 @@ impl Approvals {
     pub const MAX_OPEN_COUNT: usize = 256;
     /// The largest number of items in all of `open`.
     pub const MAX_ITEM_COUNT: usize = 32_768;
+
+    /// Returns whether a change of the directory needs an approval, from version 5 on.
+    pub fn is_required_for(&self, changes: &[DirectoryChange]) -> bool {
+        !self.thresholds.is_empty() && changes.iter().any(DirectoryChange::affects_routing)
+    }
+
+    /// Returns whether a request for `currency`, or else for a change of the directory, could have
+    /// different outcomes at the Unix times from `times_ms.start` up to and including its end.
+    pub fn varies_within(&self, currency: Option<Currency>, times_ms: &Range<u64>) -> bool {
+        let is_crossed = |time_ms| times_ms.start < time_ms && time_ms <= times_ms.end;
+        let has_threshold = currency.is_some_and(|it| self.thresholds.contains_key(&it));
+        (has_threshold && is_crossed(times_ms.end - times_ms.end % DAY_MS))
+            || (self.open.iter().filter(|it| it.subject.get_currency() == currency))
+                .any(|it| is_crossed(it.time_ms) || is_crossed(it.get_expiry_ms()))
+    }
+
+    /// Runs in the first block of a time reset, from version 5 on. An approval that is dated after
+    /// `unix_ms` would become usable again, and a later day's usage would be forgotten.
+    pub fn rewind_to(&mut self, unix_ms: u64) {
+        self.open.retain(|approval| approval.time_ms <= unix_ms);
+        self.thresholds.values_mut().for_each(|it| it.day = it.day.min(unix_ms / DAY_MS));
+    }
 }

@@ -29,9 +29,13 @@ class ApprovedItem(Reply):
 
 
 class ApprovedContent(Reply):
-    """An issuance has `items`, a redemption `account` and `amount`, and a threshold `amount`."""
+    """An issuance has `items`, a redemption `account` and `amount`, and a threshold `amount`.
 
-    currency: str
+    A change of the directory has only `changes`.
+    """
+
+    currency: str | None = None
+    changes: list[dict[str, dict[str, object]]] | None = None
     account: AccountId | None = None
     amount: Amount | None = None
     items: list[ApprovedItem] | None = None
@@ -41,7 +45,7 @@ class OpenApproval(Reply):
     """An approval that no request has used."""
 
     subject: dict[str, ApprovedContent]
-    """Its only key is `issuance`, `redemption` or `threshold`."""
+    """Its only key is `issuance`, `redemption`, `threshold` or `directory`."""
     credential: str
     expires_at: datetime
 

@@ -269,6 +269,17 @@ class Client:
         content = change.model_dump(mode="json")
         return self._send_approval(region, approval_id, "threshold", content, dict(change))
 
+    def approve_settlement_account(
+        self, region: str, account: str, currency: str, approval_id: UUID
+    ) -> Outcome:
+        """Let another treasury credential call `set_settlement_account` with these values, once.
+
+        That needs an approval while `region` has any threshold.
+        """
+        entry = {"account": account, "currency": currency}
+        content = {"changes": [{"set_settlement_account": entry}]}
+        return self._send_approval(region, approval_id, "directory", content, content)
+
     def set_approval_threshold(
         self, region: str, change: ThresholdChange, command_id: UUID | str
     ) -> Outcome:

@@ -45,7 +45,7 @@ REASONS = tuple(REASON_VERSIONS)
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
 COMMAND_OPERATIONS = (
     *("change_directory", "suspend_bank", "resume_bank", "set_approval_threshold"),
-    *("approve_issuance", "approve_redemption", "approve_threshold"),
+    *("approve_issuance", "approve_redemption", "approve_threshold", "approve_directory"),
 )
 
 Fields = dict[str, object]
@@ -136,7 +136,7 @@ class EventDecoder:
         """Read an administration command of a type that the client sends."""
         command_id, self._credential = self._read_id(), self._reader.read_bytes(32).hex()
         readers: RequestReaders = {
-            5: self._read_directory_changes,
+            5: lambda: ("change_directory", self._read_directory_changes()),
             14: self._read_suspension,
             20: self._read_approval,
             21: lambda: ("set_approval_threshold", self._read_threshold()),
@@ -144,12 +144,12 @@ class EventDecoder:
         operation, fields = self._reader.read_variant(readers)()
         return operation, {"id": command_id, **fields}
 
-    def _read_directory_changes(self) -> tuple[str, Fields]:
+    def _read_directory_changes(self) -> Fields:
         def read_change() -> Fields:
             name = self._reader.read_variant({3: "set_settlement_account"})
             return {name: {"account": self._read_account(), "currency": self._read_currency()[0]}}
 
-        return "change_directory", {"changes": self._reader.read_list(read_change)}
+        return {"changes": self._reader.read_list(read_change)}
 
     def _read_suspension(self) -> tuple[str, Fields]:
         self._reader.raise_version(4)
@@ -162,8 +162,13 @@ class EventDecoder:
             0: lambda: ("approve_issuance", self._read_issuance_items()),
             1: lambda: ("approve_redemption", self._read_approved_redemption()),
             2: lambda: ("approve_threshold", self._read_threshold()),
+            3: lambda: ("approve_directory", self._read_approved_changes()),
         }
         return self._reader.read_variant(readers)()
+
+    def _read_approved_changes(self) -> Fields:
+        self._reader.raise_version(5)
+        return self._read_directory_changes()
 
     def _read_approved_redemption(self) -> Fields:
         code, decimal_count = self._read_currency()

@@ -21,6 +21,9 @@ pub enum ApproveCommand {
     Redemption(SupplyArguments),
     /// Approve one `admin threshold set` with these arguments
     Threshold(ThresholdArguments),
+    /// Approve one `admin bank add` or `admin bank set` with these arguments
+    #[command(subcommand)]
+    Bank(super::bank::ChangeCommand),
 }
 
 #[derive(Subcommand)]
@@ -77,6 +80,9 @@ pub async fn send_approval(
             ApprovalSubject::Redemption { account, amount, currency }
         }
         ApproveCommand::Threshold(arguments) => ApprovalSubject::Threshold(arguments.into()),
+        ApproveCommand::Bank(change) => {
+            ApprovalSubject::Directory { changes: change.list_changes(false)? }
+        }
     };
     let client = &administrator.session.client;
     administrator
@@ -134,6 +140,9 @@ fn format_subject(subject: &ApprovalSubject) -> String {
         }
         ApprovalSubject::Threshold(ThresholdChange { currency, amount }) => {
             format!("threshold {} {currency}", amount.as_deref().unwrap_or(NO_THRESHOLD))
+        }
+        ApprovalSubject::Directory { changes } => {
+            format!("directory {}", serde_json::json!(changes))
         }
     }
 }

@@ -15,6 +15,22 @@ use crate::client::output::{format_status, format_table, print_document, resolve
 pub enum Command {
     /// List each region's banks with their BICs and settlement accounts
     List,
+    #[command(flatten)]
+    Change(ChangeCommand),
+    /// Stop a bank from opening accounts, and from sending or receiving new transfers
+    Suspend {
+        /// The bank's number
+        bank: u16,
+    },
+    /// End a bank's suspension
+    Resume {
+        /// The bank's number
+        bank: u16,
+    },
+}
+
+#[derive(Subcommand, Clone)]
+pub enum ChangeCommand {
     /// Admit a new bank, which also needs a credential. Only the treasury may give it BICs and
     /// settlement accounts
     Add {
@@ -38,16 +54,6 @@ pub enum Command {
         #[arg(long, value_name = "SCOPE", value_parser = parse_debit_scope)]
         debit_scope: Option<DebitScope>,
     },
-    /// Stop a bank from opening accounts, and from sending or receiving new transfers
-    Suspend {
-        /// The bank's number
-        bank: u16,
-    },
-    /// End a bank's suspension
-    Resume {
-        /// The bank's number
-        bank: u16,
-    },
 }
 
 #[derive(Args, Clone)]
@@ -68,17 +74,17 @@ impl Command {
     pub fn affects_routing(&self) -> bool {
         match self {
             Self::List | Self::Suspend { .. } | Self::Resume { .. } => false,
-            Self::Add { entries: Entries { identifiers, settlement_accounts, .. }, .. } => {
-                !identifiers.is_empty() || !settlement_accounts.is_empty()
-            }
-            Self::Set { .. } => true,
+            Self::Change(ChangeCommand::Add {
+                entries: Entries { identifiers, settlement_accounts, .. },
+                ..
+            }) => !identifiers.is_empty() || !settlement_accounts.is_empty(),
+            Self::Change(ChangeCommand::Set { .. }) => true,
         }
     }
 }
 
 pub async fn run(mut administrator: Administrator, command: Command) -> Result<()> {
-    let mut is_new_bank = false;
-    let (mut changes, entries): (Vec<_>, _) = match command {
+    let change = match command {
         Command::List => return list_banks(&administrator).await,
         Command::Suspend { bank } => {
             return administrator.apply_action(AdminAction::SuspendBank { bank }).await;
@@ -86,37 +92,22 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
         Command::Resume { bank } => {
             return administrator.apply_action(AdminAction::ResumeBank { bank }).await;
         }
-        Command::Add { entries, home } => {
-            is_new_bank = !check_home_region(&administrator, entries.bank, &home).await?;
-            (
-                vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
-                entries,
-            )
-        }
-        Command::Set { entries, removed_identifiers, removed_currencies, debit_scope } => {
-            let bank = entries.bank;
-            let identifiers = (removed_identifiers.into_iter())
-                .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
-            let accounts = (removed_currencies.into_iter())
-                .map(|currency| DirectoryChange::RemoveSettlementAccount { bank, currency });
-            let scope = debit_scope.map(|scope| DirectoryChange::SetDebitScope { bank, scope });
-            (identifiers.chain(accounts).chain(scope).collect(), entries)
-        }
+        Command::Change(change) => change,
     };
-    let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
-    let is_addition = matches!(changes.first(), Some(DirectoryChange::AddBank { .. }));
-    let confirmed_changes = [changes.clone(), entries.list_changes(true)?].concat();
-    changes.extend(entries.list_changes(false)?);
+    let (changes, confirmed_changes) = (change.list_changes(false)?, change.list_changes(true)?);
+    let is_addition = matches!(change, ChangeCommand::Add { .. });
+    let (is_new_bank, Entries { bank, settlement_accounts, .. }) = match change {
+        ChangeCommand::Add { entries, home } => {
+            (!check_home_region(&administrator, entries.bank, &home).await?, entries)
+        }
+        ChangeCommand::Set { entries, .. } => (false, entries),
+    };
     // A new bank has no account yet.
     if !is_addition {
         for (currency, id) in &settlement_accounts {
             check_settlement_account(&administrator, bank, currency, id).await?;
         }
     }
-    ensure!(
-        !changes.is_empty(),
-        "nothing to change; pass --bic, --settlement-account or --debit-scope"
-    );
     let action = AdminAction::ChangeDirectory { changes };
     if is_new_bank {
         let id = *administrator.id.insert(resolve_request_id(administrator.id));
@@ -160,6 +151,33 @@ async fn apply_in_first_region(administrator: &Administrator, request: AdminRequ
         format_status(outcome.status, outcome.reason)
     );
     Ok(())
+}
+
+impl ChangeCommand {
+    /// Returns the changes of the command, which its approval must repeat.
+    pub fn list_changes(&self, skip_account_check: bool) -> Result<Vec<DirectoryChange>> {
+        let (mut changes, entries): (Vec<_>, _) = match self.clone() {
+            Self::Add { entries, home } => (
+                vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
+                entries,
+            ),
+            Self::Set { entries, removed_identifiers, removed_currencies, debit_scope } => {
+                let bank = entries.bank;
+                let identifiers = (removed_identifiers.into_iter())
+                    .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
+                let accounts = (removed_currencies.into_iter())
+                    .map(|currency| DirectoryChange::RemoveSettlementAccount { bank, currency });
+                let scope = debit_scope.map(|scope| DirectoryChange::SetDebitScope { bank, scope });
+                (identifiers.chain(accounts).chain(scope).collect(), entries)
+            }
+        };
+        changes.extend(entries.list_changes(skip_account_check)?);
+        ensure!(
+            !changes.is_empty(),
+            "nothing to change; pass --bic, --settlement-account or --debit-scope"
+        );
+        Ok(changes)
+    }
 }
 
 impl Entries {

@@ -13,7 +13,8 @@ use super::drill::{
 use super::{
     assert_refusal, back_up, format_recovery, format_restore, recover_with_loss, start_replicas,
 };
-use crate::support::{TestCluster, build_transfer, wait_until};
+use crate::credentials::create_credential;
+use crate::support::{CURRENCY, TestCluster, build_transfer, wait_until};
 
 #[tokio::test]
 async fn majority_readmits_a_region_with_the_evidence_of_one_that_never_approved() {
@@ -204,4 +205,19 @@ async fn only_region_cannot_request_a_readmission() {
     back_up(&cluster).await;
     lose_disks(&cluster).await;
     assert_refusal(&cluster, REQUEST, "has no other region to approve").await;
+}
+
+#[tokio::test]
+async fn readmission_names_a_lost_threshold() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    create_credential(&cluster, "approver", "treasury").await;
+    cluster.run_text("admin credential issue approver/treasury.pem --holder approver").await;
+    back_up(&cluster).await;
+    cluster.run_text(&format!("admin approve threshold 0 {CURRENCY} --credential approver")).await;
+    cluster.run_text(&format!("admin threshold set 0 {CURRENCY}")).await;
+    lose_disks(&cluster).await;
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+    let lost_writes = cluster.run_json(READMIT).await["lost_writes"].to_string();
+    assert!(lost_writes.contains("threshold is 0 in fra, and none"), "{lost_writes}");
 }

@@ -3,8 +3,8 @@
 use siphasher::sip::SipHasher13;
 use zledger_types::service::{AuditKind, ListQuery, ListSubject};
 use zledger_types::{
-    AccountId, AdminAction, BankId, Currency, DirectoryChange, Event, Outcome, Principal, RegionId,
-    Request, Transfer, TransferId,
+    AccountId, AdminAction, ApprovalSubject, BankId, Currency, DirectoryChange, Event, Outcome,
+    Principal, RegionId, Request, Transfer, TransferId,
 };
 
 use crate::history::ExecutedBlock;
@@ -147,9 +147,6 @@ fn visit_audited_request(request: &Request, visit: &mut impl FnMut(Term<'_>)) {
 fn visit_command_subjects(action: &AdminAction, mut visit: impl FnMut(BankId, Option<AccountId>)) {
     match action {
         AdminAction::SetSuspension { bank, .. } => visit(*bank, None),
-        AdminAction::Approve(subject) => {
-            subject.get_items().iter().for_each(|item| visit(item.0.bank(), Some(item.0)))
-        }
         AdminAction::SetLimits(change) => {
             change.bank.into_iter().for_each(|bank| visit(bank, None))
         }
@@ -158,16 +155,22 @@ fn visit_command_subjects(action: &AdminAction, mut visit: impl FnMut(BankId, Op
                 visit(bank, None);
             }
         }
-        AdminAction::ChangeDirectory(changes) => changes.iter().for_each(|change| match *change {
-            DirectoryChange::SetSettlementAccount(account, _) => {
-                visit(account.bank(), Some(account))
-            }
-            DirectoryChange::AddBank { bank, .. }
-            | DirectoryChange::SetDebitScope(bank, _)
-            | DirectoryChange::AddIdentifier(bank, _)
-            | DirectoryChange::RemoveIdentifier(bank, _)
-            | DirectoryChange::RemoveSettlementAccount(bank, _) => visit(bank, None),
-        }),
+        AdminAction::ChangeDirectory(changes)
+        | AdminAction::Approve(ApprovalSubject::Directory(changes)) => {
+            changes.iter().for_each(|change| match *change {
+                DirectoryChange::SetSettlementAccount(account, _) => {
+                    visit(account.bank(), Some(account))
+                }
+                DirectoryChange::AddBank { bank, .. }
+                | DirectoryChange::SetDebitScope(bank, _)
+                | DirectoryChange::AddIdentifier(bank, _)
+                | DirectoryChange::RemoveIdentifier(bank, _)
+                | DirectoryChange::RemoveSettlementAccount(bank, _) => visit(bank, None),
+            })
+        }
+        AdminAction::Approve(subject) => {
+            subject.get_items().iter().for_each(|item| visit(item.0.bank(), Some(item.0)))
+        }
         _ => {}
     }
 }

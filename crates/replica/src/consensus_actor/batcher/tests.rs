@@ -395,6 +395,7 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
         undecidable_deadlines_ms: 10..20,
         is_paused: true,
         is_behind: true,
+        ..RoundTime::default()
     }));
     push_command(&mut batcher, &deferred[2]);
     assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), [other]);
@@ -447,4 +448,89 @@ fn drain_limit_is_refused_while_the_time_is_paused_only_before_version_4() {
         assert_eq!(matches!(responses[0].1, Err(SubmitError::UndecidableDeadline)), is_refused);
         assert_eq!(blocks[0].requests.is_empty(), is_refused);
     }
+}
+
+fn create_issuance() -> Request {
+    let (id, account) = (TransferId([1; 16]), AccountId::from_bits(1));
+    let (amount, currency) = (Amount::MAX, "EUR".parse().unwrap());
+    Request::Issue(zledger_types::SupplyChange { id, account, amount, currency })
+}
+
+/// Returns whether a new leader refuses `request` in a round at `time`.
+fn is_refused_at(time: RoundTime, request: &Request) -> bool {
+    let mut batcher = create_batcher();
+    batcher.set_time(Some(time));
+    batcher
+        .push_submission((0, 0), Submission::new(LAST_HEIGHT, vec![request.clone()]), NOW)
+        .unwrap();
+    let Round { blocks, responses, .. } = batcher.build_round(LAST_HEIGHT + 1, NOW);
+    assert_eq!(blocks[0].requests.is_empty(), responses[0].1.is_err());
+    matches!(responses[0].1, Err(SubmitError::UndecidableDeadline))
+}
+
+#[test]
+fn request_waits_while_its_day_or_the_expiry_of_an_approval_is_undecidable() {
+    use zledger_types::{Approval, ApprovalSubject, ApprovalThreshold};
+
+    const DAY_MS: u64 = Approval::LIFETIME_MS;
+    let (currency, mut settings) = ("EUR".parse().unwrap(), Administration::default());
+    let changes = vec![DirectoryChange::RemoveSettlementAccount(BankId(1), currency)];
+    let threshold = ApprovalThreshold { amount: 1, day: 0, used_amount: 0 };
+    settings.approvals.thresholds.insert(currency, threshold);
+    let subjects = [
+        ApprovalSubject::Issuance(currency, Vec::new()),
+        ApprovalSubject::Directory(changes.clone()),
+    ];
+    for (time_ms, subject) in [100, 200].into_iter().zip(subjects.clone()) {
+        settings.approvals.open.push(Approval { subject, approver: Default::default(), time_ms });
+    }
+    let requests = [
+        create_issuance(),
+        create_request(1, AdminAction::ChangeDirectory(changes)),
+        create_request(1, AdminAction::Approve(subjects[0].clone())),
+    ];
+    for (times_ms, executed_height, is_ahead, expected) in [
+        (300..DAY_MS - 1, LAST_HEIGHT, false, [false, false, false]),
+        (300..DAY_MS - 1, LAST_HEIGHT, true, [false, false, true]),
+        (300..DAY_MS - 1, LAST_HEIGHT - 1, false, [true, true, false]),
+        (300..DAY_MS, LAST_HEIGHT, false, [true, false, false]),
+        (DAY_MS..DAY_MS + 100, LAST_HEIGHT, false, [true, false, false]),
+        (DAY_MS + 100..DAY_MS + 200, LAST_HEIGHT, false, [false, true, false]),
+        (300..2 * DAY_MS, LAST_HEIGHT, false, [true, true, true]),
+        (DAY_MS..DAY_MS, LAST_HEIGHT - 1, false, [false, false, false]),
+    ] {
+        let actual = requests.each_ref().map(|request| {
+            let settings = (executed_height, Arc::new(settings.clone()));
+            let time = RoundTime { settings, is_ahead, ..create_time(times_ms.clone()).unwrap() };
+            is_refused_at(time, request)
+        });
+        assert_eq!(actual, expected, "{times_ms:?}");
+    }
+}
+
+#[test]
+fn disputed_time_books_no_money_and_delays_no_command() {
+    let create_disputed = || RoundTime { is_disputed: true, ..RoundTime::default() };
+    let transfer = Transfer {
+        id: TransferId([1; 16]),
+        debit_account: AccountId::from_bits(1),
+        credit_account: AccountId::from_bits(2),
+        amount: Amount::MAX,
+        currency: "EUR".parse().unwrap(),
+        reference: None,
+        deadline_ms: None,
+    };
+    assert!(is_refused_at(create_disputed(), &Request::Transfer(transfer.clone())));
+    assert!(is_refused_at(create_disputed(), &create_issuance()));
+    assert!(!is_refused_at(create_disputed(), &create_requests(0..1)[0]));
+
+    let holds = HoldBatch { transfers: vec![transfer], ..Default::default() };
+    let delivery = Command::DeliverHolds(RegionId(1), holds);
+    let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
+    batcher.advance_time(now, LAST_HEIGHT);
+    push_command(&mut batcher, &delivery);
+    batcher.set_time(Some(create_disputed()));
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), []);
+    batcher.set_time(Some(RoundTime::default()));
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 2, now), [delivery]);
 }

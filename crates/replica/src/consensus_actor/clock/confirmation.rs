@@ -155,6 +155,30 @@ impl RegionClock {
         })
     }
 
+    /// Returns whether, without a reference, blocks would get the earlier time of a minority of the
+    /// regions. Either side may be wrong, and a region that has not answered can decide that. With one
+    /// peer, a wait could end only by a correction of the clocks, so the earlier time is used.
+    pub fn is_disputed(&self, now: Now) -> bool {
+        if self.peer_count < 2 || !self.is_contradicted(now) || self.read_reference(now).is_some() {
+            return false;
+        }
+        let Some(agreed) = self.read_clocks(now).1 else { return false };
+        let regions = self.read_last_peers(now);
+        let has_majority = |reading: Reading| {
+            2 * regions.iter().filter(|it| it.is_near(reading)).count() > self.peer_count + 1
+        };
+        regions.iter().any(|&it| agreed.is_ahead_of(it) && !has_majority(it))
+    }
+
+    /// Like [`Self::read_last_regions`], without the time that this region's own disks have.
+    fn read_last_peers(&self, now: Now) -> Vec<Reading> {
+        (self.list_last_region_samples(now))
+            .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
+            .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
+            .filter(|it| !self.is_disproved(*it, now))
+            .collect()
+    }
+
     fn find_later_global_time(&self, agreed: Reading, now: Now) -> Option<Reading> {
         self.find_global_time(agreed, now).filter(|it| it.is_ahead_of(agreed))
     }
@@ -235,12 +259,7 @@ impl RegionClock {
         if self.is_peer_confirmed || self.peer_count == 0 || self.has_witness(reference, now) {
             return false;
         }
-        let regions: Vec<_> = (self.list_last_region_samples(now))
-            .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
-            .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
-            .filter(|it| !self.is_disproved(*it, now))
-            .collect();
-        is_opposed(reference, &regions)
+        is_opposed(reference, &self.read_last_peers(now))
     }
 }
 

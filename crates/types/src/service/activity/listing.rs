@@ -62,9 +62,9 @@ impl AuditKind {
         match request.get_operation() {
             Request::ChangeAccount(_) => Some(Self::AccountStatus),
             Request::Administer(command) => Some(match command.action {
-                AdminAction::ChangeDirectory(_) | AdminAction::SetSuspension { .. } => {
-                    Self::Directory
-                }
+                AdminAction::ChangeDirectory(_)
+                | AdminAction::Approve(crate::ApprovalSubject::Directory(_))
+                | AdminAction::SetSuspension { .. } => Self::Directory,
                 _ => Self::Administration,
             }),
             other => other.is_supply_change().then_some(Self::Supply),
