@@ -242,9 +242,8 @@ impl ConsensusActorMessage {
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::ReplicaHealth(_) => ProtocolVersion::V3,
             Self::Receiving => ProtocolVersion::V5,
-            Self::Starvation(_) | Self::Prefetch(_) | Self::Epoch(_) | Self::NormalLatency(_) => {
-                ProtocolVersion::V4
-            }
+            Self::Epoch(record) => zledger_types::encoding::Format::get_version(&**record),
+            Self::Starvation(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V4,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }

@@ -53,7 +53,7 @@ impl Format for EpochRecord {
     const TAG: Tag = Tag::EpochRecord;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V4
+        self.requests.iter().map(Request::get_version).fold(ProtocolVersion::V4, Ord::max)
     }
 }
 
