@@ -15,7 +15,7 @@ The leader judges by its executed state, so it also waits while an approval or a
 
 **Siblings.** An approval that is recorded while ledger time is ahead would last too long, so it waits. After a time reset, an approval
 dated in the future became usable again when the clocks reached it, and the usage of a future day was forgotten. From version 5 on, the
-first block of the new epoch removes the one and moves the other to its own day.
+first block of the new epoch removes the one and moves the other to its own day. A model tester showed the former on real processes.
 
 **Tests.** `approvals.rs` of the replica, `request_waits_while_its_day_or_the_expiry_of_an_approval_is_undecidable`,
 `change_of_a_threshold_keeps_the_usage_of_the_day`, `time_reset_revives_no_approval_and_keeps_the_usage` and

@@ -56,5 +56,11 @@ def test_supply_above_the_threshold_needs_an_approval(
         ]
         assert send(build_request(amount)).status is Status.SETTLED
     assert bank.get_account(account).available == Decimal("300.50")
+    route = "sg", "sg:1:900000002", "NZD"
+    bank.open_account(*route[1:])
+    assert sender.set_settlement_account(*route, uuid4()).reason == "approval_required"
+    assert approver.approve_settlement_account(*route, uuid4()).status is Status.SETTLED
+    assert sender.get_approvals("sg").open[0].subject["directory"].changes
+    assert sender.set_settlement_account(*route, uuid4()).status is Status.SETTLED
     set_threshold(None)
     assert sender.get_approvals("sg").thresholds == []
