@@ -25,7 +25,7 @@ fn complete_page_of_accounts_has_all_the_money_whenever_another_is_opened_and_pa
         to_ms: None,
     };
     let mut incomplete_count = 0;
-    for poll_count in 0..12 {
+    for poll_count in 0..20 {
         let mut listing = pin!(service.list_items(query.clone(), None, 1000));
         let early_result = (0..poll_count).find_map(|_| {
             region.run_for(5);
@@ -37,11 +37,17 @@ fn complete_page_of_accounts_has_all_the_money_whenever_another_is_opened_and_pa
         let number = 100 + poll_count;
         let payment = build_transfer(number as usize, get_account(0, number));
         region.submit(leader, vec![build_opening(number), payment]).unwrap();
-        let mut page = early_result.unwrap_or_else(|| region.run_to_completion(listing)).unwrap();
+        let page = early_result.unwrap_or_else(|| region.run_to_completion(listing)).unwrap();
         if page.next_position.is_some() {
             incomplete_count += 1;
             let rest = service.list_items(query.clone(), page.next_position, 1000);
-            page.items.extend(region.run_to_completion(rest).unwrap().items);
+            let items = region.run_to_completion(rest).unwrap().items;
+            let expected = get_account(0, number);
+            assert!(
+                matches!(&items[..], [ListItem::Account(it, _)] if it.id == expected),
+                "{items:?}"
+            );
+            continue;
         }
         let balances = page.items.iter().map(|item| match item {
             ListItem::Account(account, _) => account.available,
@@ -49,5 +55,5 @@ fn complete_page_of_accounts_has_all_the_money_whenever_another_is_opened_and_pa
         });
         assert_eq!(balances.sum::<u64>(), OPENING_BALANCE, "after {poll_count} polls");
     }
-    assert!(incomplete_count > 0, "no payment fell between the search and the balances");
+    assert!((1..20).contains(&incomplete_count), "{incomplete_count} pages have a cursor");
 }
