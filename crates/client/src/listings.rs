@@ -23,6 +23,8 @@ pub struct ListQuery {
     pub reference: Option<String>,
     /// For transfers: only those whose money the region, as their source, still holds.
     pub holds: Option<HoldFilter>,
+    /// For transfers: only those that a readmission of the region has rebuilt.
+    pub is_rebuilt: bool,
     /// For accounts.
     pub currency: Option<Currency>,
     /// For the audit trail.
@@ -133,6 +135,7 @@ impl Client {
             ("account", format_value(&query.account)),
             ("reference", format_value(&query.reference)),
             ("holds", format_value(&query.holds)),
+            ("rebuilt", format_value(&query.is_rebuilt.then_some(true))),
             ("currency", format_value(&query.currency)),
             ("kind", format_value(&query.kind)),
             ("from", format_value(&query.from)),

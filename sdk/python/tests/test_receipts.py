@@ -119,6 +119,14 @@ def test_receipt_file_drops_a_line_that_a_crash_tore(tmp_path: Path) -> None:
     assert path.read_bytes() == b'{"a":1}\n{"c":3}\n'
 
 
+def test_receipt_file_drops_the_zeros_of_a_power_cut(tmp_path: Path) -> None:
+    path = tmp_path / "receipts.jsonl"
+    for tail in (b"\0\0", b"\n\0\0", b'\n{"b"\0\0', b'\n{"b\0\0:2}\n'):
+        path.write_bytes(b'{"a":1}' + tail)
+        ReceiptFile(path).append_reply(b'{"c":3}')
+        assert path.read_bytes() == b'{"a":1}\n{"c":3}\n'
+
+
 def test_receipt_file_keeps_a_whole_reply_without_a_newline(tmp_path: Path) -> None:
     path = tmp_path / "receipts.jsonl"
     for contents in (b'{"a":1}', b'{"a":1}\n{"b":2}', b'{\n  "a": 1\n}'):

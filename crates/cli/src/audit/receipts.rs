@@ -6,6 +6,7 @@
 //! | Case | Result |
 //! |---|---|
 //! | A finding | Ends the check of its region only. Further evidence files get `.1`, `.2` and so on |
+//! | A line with a power cut's zeros | It is `not verified`, and the later lines are checked; exit 1 |
 //! | An invalid reply | Ends the command, which names its number |
 //! | A region serves no member sets or chain within `--timeout` | The others are checked; exit 1 |
 //! | A region's member sets have forked, or it signs with a key that a lost set retired | A finding. None of its results is printed, but the first receipt that its chain lacks is named |
@@ -313,7 +314,7 @@ async fn verify_file(
     let first_byte =
         skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
     batch.summary.is_status_report = first_byte == b'<';
-    let mut unknown_key_count = 0_u64;
+    let (mut unknown_key_count, mut damaged_count) = (0_u64, 0_u64);
     for number in 1_u64.. {
         let mut has_more = match batch.summary.is_status_report {
             true => batch.add_status_report(&mut input).await.map(|()| false),
@@ -325,6 +326,15 @@ async fn verify_file(
             eprintln!("not verified: reply {number}: no known key of {region} has signed it");
             unknown_key_count += 1;
             has_more = Ok(!batch.summary.is_status_report);
+        }
+        // The parser has consumed the first of the zeros.
+        if has_more.as_ref().is_err_and(|error| error.is::<serde_json::Error>())
+            && input.fill_buf()?.first() == Some(&0)
+        {
+            eprintln!("not verified: reply {number}: its line has zero bytes");
+            input.skip_until(b'\n')?;
+            damaged_count += 1;
+            has_more = Ok(true);
         }
         // The receipts before an invalid reply can have a finding.
         if !matches!(has_more, Ok(true)) || batch.events.len() >= BATCH_RESULT_COUNT {
@@ -338,6 +348,11 @@ async fn verify_file(
         unknown_key_count == 0,
         "replies in {name} whose signature no known key verifies: {unknown_key_count}. \
         {LOST_KEY_HINT}"
+    );
+    ensure!(
+        damaged_count == 0,
+        "lines in {name} that have zero bytes, as after a power cut: {damaged_count}. The other \
+        replies were checked. Remove those lines, and resend their requests to get the receipts"
     );
     Ok(batch.summary)
 }

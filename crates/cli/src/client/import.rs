@@ -16,12 +16,15 @@
 pub mod accounts;
 mod amount;
 mod completeness;
+mod content_markers;
 mod derived_ids;
 mod earlier_debits;
 mod label_spellings;
 mod labels;
 mod markers;
+mod rebuilt_rows;
 mod receipts;
+mod reference_forms;
 mod repetitions;
 mod report;
 mod sender;
@@ -64,7 +67,8 @@ struct FileArguments {
     /// Refuse the file unless it has this many rows below its header
     #[arg(long, value_name = "COUNT")]
     row_count: Option<usize>,
-    /// Validate the file and list its rows as they were understood, but send nothing
+    /// Validate the file and list its rows as they were understood, with the outcomes of the
+    /// transfers that are already recorded, but send nothing
     #[arg(long)]
     dry_run: bool,
 }

@@ -4,11 +4,13 @@ mod completeness;
 mod concurrency;
 mod earlier_releases;
 mod labels;
+mod readmission;
 
 use std::process::{Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
+use zledger_client::api::Uuid;
 
 use crate::support::{BINARY, TestCluster, assert_failure, wait_until};
 
@@ -351,6 +353,60 @@ async fn dry_run_refuses_an_expired_deadline() {
     let output = import_rows(&cluster, rows, &[LABEL, "--dry-run", "--json"]);
     assert_eq!(list_members(&output, "status"), json!(["valid", "expired"]));
     assert_failure(&output, "the deadline on line 3 has expired");
+}
+
+#[tokio::test]
+async fn dry_run_reports_the_recorded_outcomes() {
+    let cluster = start_funded_cluster().await;
+    let rows = "sg:1:1,sg:2:1,1,JPY,a,2999-01-01T00:00:00.0005Z\nsg:1:1,sg:2:1,9999999,JPY,b,\n";
+    let paid = import_rows(&cluster, rows, &[LABEL, "--json"]);
+    let output = import_rows(&cluster, rows, &[LABEL, "--json", "--dry-run"]);
+    assert_eq!(list_members(&output, "status"), json!(["settled", "rejected"]));
+    assert_eq!(output.stdout, paid.stdout);
+    assert_failure(&output, "2 of 2 rows are already recorded");
+
+    let format_file = |amounts: &[u64]| {
+        let rows = amounts
+            .iter()
+            .zip(1..)
+            .map(|(amount, id)| format!("{},sg:1:1,sg:2:1,{amount},JPY,\n", Uuid::from_u128(id)));
+        format!("id,{HEADER}{}", String::from_iter(rows))
+    };
+    assert!(run_import(&cluster, "transfer", format_file(&[10, 20]), &[]).status.success());
+    let output =
+        run_import(&cluster, "transfer", format_file(&[10, 21, 30]), &["--json", "--dry-run"]);
+    assert_eq!(list_members(&output, "status"), json!(["settled", "id_conflict", "valid"]));
+    assert_failure(&output, "the first is on line 3");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (31, 0));
+}
+
+#[tokio::test]
+async fn zeros_in_the_receipts_hide_no_later_receipt() {
+    let (cluster, receipts) = (start_funded_cluster().await, create_file(""));
+    let path = receipts.path().to_str().unwrap();
+    let import =
+        || assert_imported(&cluster, "sg:1:1,sg:2:1,1,JPY,,\n", &[LABEL, "--receipts", path]);
+    let verify = || {
+        let mut verifier = Command::new(BINARY);
+        verifier.args(["audit", "verify-receipt", "--json", path, "--trust-root"]);
+        let output =
+            verifier.arg(cluster.get_directory().join("trust-root.json")).output().unwrap();
+        (String::from_utf8_lossy(&output.stdout).lines().count(), output)
+    };
+    import();
+    let line = std::fs::read(path).unwrap();
+    let mut damaged = line.clone();
+    damaged[line.len() / 2..].fill(0);
+    std::fs::write(path, &damaged).unwrap();
+    import();
+    let (result_count, output) = verify();
+    assert_eq!((result_count, output.status.code()), (1, Some(0)), "{output:?}");
+
+    // Release 0.4.0 appended after such a line.
+    std::fs::write(path, [&damaged[..], b"\n", &line, &line].concat()).unwrap();
+    let (result_count, output) = verify();
+    assert_eq!((result_count, output.status.code()), (2, Some(1)), "{output:?}");
+    assert_failure(&output, "reply 1: its line has zero bytes");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use zledger_api::{self as api, ListPage, ProblemCode};
-use zledger_types::service::{AuditKind, ListItem, ListQuery, ListSubject};
+use zledger_types::service::{self, AuditKind, ListItem, ListQuery, ListSubject, ServiceError};
 use zledger_types::{AuditTree, MAX_REFERENCE_BYTES, Position, Principal};
 
 use super::statements::{check_period, round_up_to_ms};
@@ -48,7 +48,7 @@ macro_rules! define_parameters {
             fn to_listing(&self) -> Listing<'_> {
                 let Self { bank, from, to, limit, .. } = *self;
                 let cursor = self.cursor.as_deref().filter(|text| !text.is_empty());
-                Listing { bank, account: None, reference: None, holds: None, from, to, limit, cursor }
+                Listing { bank, account: None, reference: None, holds: None, is_rebuilt: false, from, to, limit, cursor }
             }
         }
     };
@@ -64,6 +64,8 @@ define_parameters!(TransferParameters {
     /// Lists only the transfers whose money this region, as their source, still holds. With
     /// `incoming` or `outgoing`, the operator and the auditor must also pass `bank` or `account`.
     holds: Option<api::HoldFilter>,
+    /// If true, lists only the transfers that a readmission of this region has rebuilt.
+    rebuilt: Option<bool>,
 });
 
 define_parameters!(AccountParameters {
@@ -93,8 +95,8 @@ pub(crate) async fn list_transfers<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let (account, reference) = (parameters.account.as_deref(), parameters.reference.as_deref());
-    let listing =
-        Listing { account, reference, holds: parameters.holds, ..parameters.to_listing() };
+    let (holds, is_rebuilt) = (parameters.holds, parameters.rebuilt == Some(true));
+    let listing = Listing { account, reference, holds, is_rebuilt, ..parameters.to_listing() };
     let render = |renderer: &Renderer, _: &ListQuery, item| {
         let ListItem::Transfer(record) = item else { return None };
         Some(renderer.render_transfer(&record, None))
@@ -163,6 +165,31 @@ pub(crate) async fn list_audit_trail<B: Backend>(
     listing.serve_page(&service, principal, ListSubject::AuditTrail(kinds), render).await
 }
 
+/// Reads a page of the transfers in this region's rebuild blocks, from the position `start` on.
+async fn list_rebuilt_transfers<B: Backend>(
+    service: &Service<B>,
+    query: ListQuery,
+    start: Option<Position>,
+    limit: usize,
+) -> std::result::Result<service::ListPage, ServiceError> {
+    let settings = service.backend.read_settings().await?;
+    let readmissions = &settings.administration.readmissions;
+    let find_rebuilt_position = |position: Position| {
+        let record = readmissions.records.iter().find(|it| position.height < it.start_height)?;
+        Some(position.max(Position { height: record.request.base.size + 1, index: 0 }))
+    };
+    let Some(start) = find_rebuilt_position(start.unwrap_or(Position { height: 0, index: 0 }))
+    else {
+        return Ok(service::ListPage { items: Vec::new(), next_position: None });
+    };
+    let mut page = service.backend.list_items(query, Some(start), limit).await?;
+    page.items.retain(|item| {
+        matches!(item, ListItem::Transfer(it) if readmissions.is_lost_height(it.position.height))
+    });
+    page.next_position = page.next_position.and_then(find_rebuilt_position);
+    Ok(page)
+}
+
 async fn read_list_position<B: Backend>(
     service: &Service<B>,
     position: Position,
@@ -178,6 +205,7 @@ struct Listing<'a> {
     account: Option<&'a str>,
     reference: Option<&'a str>,
     holds: Option<api::HoldFilter>,
+    is_rebuilt: bool,
     from: Option<Timestamp>,
     to: Option<Timestamp>,
     limit: Option<usize>,
@@ -203,8 +231,13 @@ impl Listing<'_> {
         let start = self.cursor.map(|text| cursors.decode(text)).transpose()?;
         let limit = validate_limit(self.limit, true, 0)?;
         let permit = service.pools.reserve_pages(principal, limit, true)?;
-        let read =
-            service.backend.list_items(query.clone(), start.map(|start| start.position), limit);
+        let read = async {
+            let start = start.map(|start| start.position);
+            match self.is_rebuilt {
+                true => list_rebuilt_transfers(service, query.clone(), start, limit).await,
+                false => service.backend.list_items(query.clone(), start, limit).await,
+            }
+        };
         let page = service.read_queue.run_in_turn(read).await?;
         if let Some(start) = start
             && read_list_position(service, start.position).await? != start

@@ -201,21 +201,28 @@ class ReceiptFile:
 
     @staticmethod
     def _end_last_line(file: BinaryIO, size: int) -> None:
-        """Remove a torn reply, whose call has not returned, and terminate any other last line."""
+        """Remove a torn reply, whose call has not returned, and terminate any other last line.
+
+        A power cut can leave zeros anywhere in that line, and can keep its line end.
+        """
         with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as contents:
-            line = contents[contents.rfind(b"\n") + 1 :]
-        if _is_torn_reply(line):
-            file.truncate(size - len(line))
-        elif line:
+            start = contents.rfind(b"\n", 0, size - 1) + 1
+            text = contents[start:].partition(b"\0")[0]
+        if text.endswith(b"\n"):
+            return
+        if _is_torn_reply(text):
+            file.truncate(start)
+        else:
+            file.truncate(start + len(text))
             file.write(b"\n")
 
 
 def _is_torn_reply(line: bytes) -> bool:
-    """Return whether `line` starts a reply and does not end it. A power cut can leave zeros."""
+    """Return whether `line` starts a reply and does not end it."""
     try:
         json.JSONDecoder().raw_decode(line.decode(errors="replace"))
     except ValueError:
-        return line.startswith((b"{", b"\0"))
+        return line[:1] in (b"{", b"")
     return False
 
 

@@ -1,4 +1,4 @@
-//! A search of the ledger's history, for imports by earlier releases that no id leads to.
+//! A search of the ledger's history, for imported rows that no marker or id leads to.
 //!
 //! It reads everything that the user has not excluded, or fails. It never reports that there is no
 //! match in a history of which it has read only a part.
@@ -12,9 +12,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{SignedDuration, Timestamp};
 use tokio::sync::RwLock;
 use zledger_client::{
-    FeedQuery, StatementQuery,
+    FeedQuery, ListQuery, StatementQuery,
     api::{
-        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, Position, ProblemCode,
+        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, Position, ProblemCode, Transfer,
         TransferRequest, Uuid,
     },
 };
@@ -29,13 +29,59 @@ const FIRST_PAGE_ITEMS: usize = 32;
 
 #[derive(Args)]
 pub struct SearchArguments {
-    /// On a ledger from before release 0.4.0: search only the debits of this many days for imports
-    /// by earlier releases. 0 searches nothing [default: the whole history]
+    /// Search only the debits of this many days for rows that a release before 0.4.0 imported, or
+    /// that a readmission rebuilt. 0 searches nothing [default: the whole history]
     #[arg(long, value_name = "DAYS")]
     search_days: Option<u16>,
     /// Refuse the import if that search needs more entries of one bank and region
     #[arg(long, value_name = "COUNT", default_value_t = 5_000_000)]
     max_search_entries: usize,
+}
+
+impl SearchArguments {
+    pub fn is_disabled(&self) -> bool {
+        self.search_days == Some(0)
+    }
+
+    fn get_start_time(&self) -> Option<Timestamp> {
+        let hours = self.search_days.map(|days| 24 * i64::from(days));
+        hours.map(|hours| Timestamp::now() - SignedDuration::from_hours(hours))
+    }
+
+    fn check_entry_count(&self, row_group: &RowGroup, entry_count: usize) -> Result<()> {
+        ensure!(
+            entry_count <= self.max_search_entries,
+            "cannot check whether these rows were imported before: bank {} has \
+             more than {} entries to search in {}.\n  \
+             Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
+             it repeats none; or pass a higher --max-search-entries.",
+            row_group.bank,
+            self.max_search_entries,
+            row_group.region
+        );
+        Ok(())
+    }
+}
+
+/// Reads every page of `query` in the period of `arguments`, and returns what `is_match` accepts.
+pub async fn list_transfers(
+    row_group: &RowGroup,
+    query: ListQuery,
+    arguments: &SearchArguments,
+    is_match: impl Fn(&Transfer) -> bool,
+) -> Result<Vec<Transfer>> {
+    let mut query = ListQuery { from: arguments.get_start_time(), ..query };
+    let (mut transfers, mut entry_count) = (Vec::new(), 0);
+    loop {
+        let page = row_group.client.list_transfers(&row_group.region, &query).await?;
+        entry_count += page.items.len();
+        arguments.check_entry_count(row_group, entry_count)?;
+        transfers.extend(page.items.into_iter().filter(&is_match));
+        if page.next_cursor.is_none() {
+            return Ok(transfers);
+        }
+        query.cursor = page.next_cursor;
+    }
 }
 
 /// Whose debits can match.
@@ -68,10 +114,10 @@ pub async fn search_debits<T>(
     scope: SearchScope,
     find_match: impl AsyncFn(&RowGroup, &[Debit]) -> Result<Option<T>>,
 ) -> Result<Option<T>> {
-    let from = match arguments.search_days.map(i64::from) {
-        Some(0) => return Ok(None),
-        days => days.map(|days| Timestamp::now() - SignedDuration::from_hours(24 * days)),
-    };
+    if arguments.is_disabled() {
+        return Ok(None);
+    }
+    let from = arguments.get_start_time();
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
@@ -81,7 +127,7 @@ pub async fn search_debits<T>(
             max_height,
             find_match: &find_match,
             progress: &progress,
-            max_entry_count: arguments.max_search_entries,
+            arguments,
             entry_count: Cell::new(0),
             link_lock: RwLock::new(()),
         };
@@ -103,7 +149,7 @@ struct PartitionSearch<'a, F> {
     max_height: u64,
     find_match: &'a F,
     progress: &'a ProgressBar,
-    max_entry_count: usize,
+    arguments: &'a SearchArguments,
     entry_count: Cell<usize>,
     /// Exclusive while a full page is read, whose timeouts need the whole of a slow link.
     link_lock: RwLock<()>,
@@ -194,16 +240,7 @@ impl<T, F: AsyncFn(&RowGroup, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_
     ) -> Result<Option<T>> {
         self.entry_count.update(|count| count + entry_count);
         self.progress.inc(entry_count as u64);
-        ensure!(
-            self.entry_count.get() <= self.max_entry_count,
-            "cannot check whether an earlier release imported these rows: bank {} has \
-             more than {} entries to search in {}.\n  \
-             Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
-             it repeats none; or pass a higher --max-search-entries.",
-            self.row_group.bank,
-            self.max_entry_count,
-            self.row_group.region
-        );
+        self.arguments.check_entry_count(self.row_group, self.entry_count.get())?;
         let debits: Vec<_> = debits.filter(|it| it.height <= self.max_height).collect();
         if debits.is_empty() { Ok(None) } else { (self.find_match)(self.row_group, &debits).await }
     }

@@ -23,6 +23,11 @@ static INVISIBLE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"[\s\p{Default_Ignorable_Code_Point}\p{Control}\p{Format}]").expect("a constant")
 });
 
+/// Also true for white space.
+pub fn is_invisible(character: char) -> bool {
+    INVISIBLE_PATTERN.is_match(character.encode_utf8(&mut [0; 4]))
+}
+
 /// Returns the text that all spellings of `label` share. Changing it would hide earlier markers.
 ///
 /// The full case mappings join what Unicode's case folding does, and also the Turkish `ı` and `İ`.
@@ -81,7 +86,7 @@ fn is_visible(character: char) -> bool {
 /// Lists spellings of `label` to try against an id of release 0.1.0, which recorded nothing else
 /// about a label. No list can be complete.
 pub fn list_likely_spellings(label: &str) -> BTreeSet<String> {
-    let is_kept = |it: &char| it.is_whitespace() || !INVISIBLE_PATTERN.is_match(&it.to_string());
+    let is_kept = |it: &char| it.is_whitespace() || !is_invisible(*it);
     let cleaned: String = label.nfkc().filter(is_kept).collect();
     let words: Vec<_> = cleaned.split_whitespace().collect();
     let mut bases = BTreeSet::from(["", " ", "\u{a0}"].map(|separator| words.join(separator)));

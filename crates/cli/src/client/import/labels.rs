@@ -5,17 +5,19 @@
 //! banks and regions, whose id is derived from the label and whose note has digests of the file and
 //! of the label's spelling. Of two concurrent imports, only one can record that id. A label
 //! whose folded form differs from its normalized one also has a marker under the folded form.
+//!
+//! A readmission can lose a label's markers and rebuild its rows, so those rows also bind it.
 
 use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, HashSet},
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use zledger_client::{
     Client,
-    api::{Position, TransferRequest, Uuid},
+    api::{AccountId, Amount, Position, Transfer, TransferRequest, Uuid},
 };
 use zledger_types::{Genesis, ProtocolVersion};
 
@@ -30,6 +32,7 @@ use super::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
     },
+    rebuilt_rows::list_rebuilt_rows,
     sender::{RowGroup, Sender, lookup_sent_transfers},
     transfers::Arguments,
 };
@@ -37,7 +40,7 @@ use super::{
 const MARKER_DOMAIN: &str = "zledger import label 1";
 const MARKERS_PER_LOOKUP: u64 = 64;
 /// Precedes the digest of the spelling in a note. Release 0.2.0 wrote neither.
-const SPELLING_SEPARATOR: &str = "; label ";
+pub const SPELLING_SEPARATOR: &str = "; label ";
 
 /// The rows of one file under a label.
 pub struct LabeledImport<'a> {
@@ -52,6 +55,10 @@ pub struct LabeledImport<'a> {
     /// The two parts of the note of this file's markers.
     file_note: String,
     spelling_digest: String,
+    /// Only a search of the history needs these.
+    row_indexes: OnceCell<HashMap<Uuid, usize>>,
+    credits: OnceCell<HashSet<(&'a AccountId, &'a Amount)>>,
+    spellings: OnceCell<BTreeSet<String>>,
 }
 
 /// The markers of one label, bank and region. They are numbered from 0, one for each file.
@@ -70,6 +77,15 @@ pub struct NewMarkers<'a> {
     markers: Vec<(&'a RowGroup, TransferRequest)>,
     /// Whether the rows may be sent only if no other file has the label.
     requires_new_label: bool,
+}
+
+/// What the ledger has of a file that its label permits.
+pub struct CheckedRows<'a> {
+    /// The positions of the rows that are recorded, by their indexes.
+    pub recorded: BTreeMap<usize, Position>,
+    pub new_markers: NewMarkers<'a>,
+    /// The rebuilt rows of other labels, in the file's banks and regions.
+    pub rebuilt_rows: Vec<Transfer>,
 }
 
 impl<'a> LabeledImport<'a> {
@@ -102,41 +118,68 @@ impl<'a> LabeledImport<'a> {
             may_have_unmarked_imports: genesis.protocol_version() == ProtocolVersion::V1,
             file_note: format_file_note(rows.items.iter().map(|row| row.id)),
             spelling_digest: format_spelling_digest(label),
+            row_indexes: OnceCell::new(),
+            credits: OnceCell::new(),
+            spellings: OnceCell::new(),
         }
     }
 
-    /// Returns the positions of the rows that are recorded, by their indexes, and the markers that the
-    /// others need. Fails if the label is bound to other rows, or if it cannot find out.
-    pub async fn check_rows(&self) -> Result<(BTreeMap<usize, Position>, NewMarkers<'a>)> {
+    /// Fails if the label is bound to other rows, or if it cannot find out.
+    pub async fn check_rows(&self) -> Result<CheckedRows<'a>> {
         let row_groups = self.sender.list_partitions();
         let reads = row_groups
             .iter()
             .map(|row_group| self.read_markers(&row_group.client, &row_group.region));
         let markers = try_join_all(reads).await?;
         let has_watermark = markers.iter().any(|it| it.count > 0);
-        let recorded = match has_watermark || self.may_have_unmarked_imports {
+        let mut recorded = match has_watermark || self.may_have_unmarked_imports {
             true => self.sender.find_recorded_rows().await?,
             false => BTreeMap::new(),
         };
-        if recorded.len() == self.rows.items.len() {
-            return Ok((recorded, NewMarkers::default()));
+        let (mut rebuilt_rows, mut rebuilt_indexes) = (Vec::new(), HashSet::new());
+        if recorded.len() < self.rows.items.len() {
+            let reads = row_groups
+                .iter()
+                .map(|it| list_rebuilt_rows(&it.client, it, &self.arguments.search));
+            for transfer in try_join_all(reads).await?.into_iter().flatten() {
+                match self.get_row_indexes().get(&transfer.id) {
+                    Some(&index) => {
+                        rebuilt_indexes.insert(index);
+                        recorded.insert(index, transfer.position);
+                    }
+                    None => rebuilt_rows.push(transfer),
+                }
+            }
         }
+        if recorded.len() == self.rows.items.len() {
+            return Ok(CheckedRows { recorded, new_markers: NewMarkers::default(), rebuilt_rows });
+        }
+        ensure!(!self.has_row_of_label(&rebuilt_rows)?, self.describe_new_rows(&recorded));
         ensure!(!markers.iter().any(|it| it.has_other_spelling), self.describe_other_spelling());
         let other_notes = markers.iter().filter_map(|it| it.last_file_note.as_ref());
         let other_notes: HashSet<_> = other_notes.filter(|&it| *it != self.file_note).collect();
         // A marker alone does not show that its import passed the check of the other regions.
-        let requires_new_label = recorded.is_empty();
-        if self.arguments.allow_new_rows {
-            let recorded_note = format_file_note(recorded.keys().map(|&it| self.rows.items[it].id));
+        let has_lost_markers = !has_watermark
+            && !recorded.is_empty()
+            && recorded.keys().all(|it| rebuilt_indexes.contains(it));
+        let requires_new_label = recorded.is_empty() || has_lost_markers;
+        if self.arguments.allow_new_rows && !has_lost_markers {
+            let get_id = |&index: &usize| self.rows.items[index].id;
+            // The rebuilt rows can be the added ones of this file, whose marker is lost.
+            let base_indexes = recorded.keys().filter(|it| !rebuilt_indexes.contains(it));
+            let recorded_notes = [
+                format_file_note(recorded.keys().map(get_id)),
+                format_file_note(base_indexes.map(get_id)),
+            ];
             ensure!(
                 !recorded.is_empty()
-                    && other_notes.iter().all(|&note| *note == recorded_note)
+                    && other_notes.iter().all(|&note| recorded_notes.contains(note))
                     && (has_watermark || !self.has_unmarked_row_of_other_file().await?),
                 self.describe_missing_rows(recorded.len())
             );
         } else if !other_notes.is_empty()
             || !(has_watermark || requires_new_label)
-            || (requires_new_label && self.has_marker_in_other_region().await?)
+            || (requires_new_label && self.is_used_in_other_region(true).await?)
             || (requires_new_label && self.has_unmarked_row_of_other_file().await?)
         {
             bail!(self.describe_new_rows(&recorded));
@@ -154,7 +197,8 @@ impl<'a> LabeledImport<'a> {
                 ids.into_iter().flatten().map(|id| (row_group, build_marker(row_group, id, &note))),
             );
         }
-        Ok((recorded, NewMarkers { markers: new_markers, requires_new_label }))
+        let new_markers = NewMarkers { markers: new_markers, requires_new_label };
+        Ok(CheckedRows { recorded, new_markers, rebuilt_rows })
     }
 
     /// Sends the markers in one order, so that two imports with the same regions do not both fail.
@@ -167,7 +211,7 @@ impl<'a> LabeledImport<'a> {
             );
         }
         // Of two imports that share no region, at least one now sees the marker of the other.
-        ensure!(!(new.requires_new_label && self.has_marker_in_other_region().await?), CONFLICT);
+        ensure!(!(new.requires_new_label && self.is_used_in_other_region(false).await?), CONFLICT);
         Ok(())
     }
 
@@ -226,20 +270,31 @@ impl<'a> LabeledImport<'a> {
 
     /// Finds an earlier file whose debit accounts were in another region. Fails if it finds none
     /// and a region does not answer.
-    async fn has_marker_in_other_region(&self) -> Result<bool> {
+    async fn is_used_in_other_region(&self, checks_rebuilt_rows: bool) -> Result<bool> {
         let searches = self.other_row_groups.iter().map(async |row_group| {
             let client = row_group.client.with_timeout(row_group.client.get_probe_timeout());
-            (&row_group.region, self.read_markers(&client, &row_group.region).await)
+            let search = async {
+                let markers = self.read_markers(&client, &row_group.region).await?;
+                let has_marker = markers.count > 0 || markers.has_other_spelling;
+                let rebuilt_rows = match checks_rebuilt_rows && !has_marker {
+                    true => list_rebuilt_rows(&client, row_group, &self.arguments.search).await?,
+                    false => Vec::new(),
+                };
+                anyhow::Ok((has_marker, rebuilt_rows))
+            };
+            (&row_group.region, search.await)
         });
         let mut errors = BTreeMap::new();
         for (region, result) in join_all(searches).await {
             match result {
-                Ok(markers) if markers.count > 0 || markers.has_other_spelling => return Ok(true),
+                Ok((has_marker, rows)) if has_marker || self.has_row_of_label(&rows)? => {
+                    return Ok(true);
+                }
                 Ok(_) => {}
                 Err(error) => _ = errors.insert(region, error),
             }
         }
-        let causes = errors.iter().map(|(region, error)| format!("{region} ({error})"));
+        let causes = errors.iter().map(|(region, error)| format!("{region} ({error:#})"));
         let options = errors.keys().map(|region| format!("--skip-region {region}"));
         ensure!(
             errors.is_empty(),
@@ -258,34 +313,15 @@ impl<'a> LabeledImport<'a> {
         if !self.may_have_unmarked_imports {
             return Ok(false);
         }
-        let file_ids: HashSet<_> = self.rows.items.iter().map(|row| row.id).collect();
-        let file_credits: HashSet<_> =
-            self.rows.items.iter().map(|row| (&row.credit_account, &row.amount)).collect();
-        let spellings = LazyCell::new(|| list_likely_spellings(self.label));
         let find_row = async |row_group: &RowGroup, debits: &[Debit]| {
-            let ids = debits.iter().map(|debit| debit.id);
-            let ids = ids
-                .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
+            let ids = debits.iter().map(|debit| debit.id).filter(|id| {
+                id.get_version_num() == DERIVED_ID_VERSION
+                    && !self.get_row_indexes().contains_key(id)
+            });
             let ids: Vec<_> = ids.collect();
             let found = lookup_sent_transfers(&row_group.client, &row_group.region, &ids).await?;
-            let mut tried_batches = HashSet::new();
-            for transfer in found.into_iter().flatten().filter(|it| it.iso20022.is_none()) {
-                let (height, row) = (transfer.position.height, TransferRequest::from(transfer));
-                let has_label = |label: &str| row.id == compute_id(label, &row, 0);
-                if has_label(self.label) {
-                    return Ok(Some(()));
-                }
-                // The rows of a batch share their block and label, so the thousands of spellings are
-                // tried on one. `file_credits` selects a second one, because a block can have two batches.
-                let batch = (height, file_credits.contains(&(&row.credit_account, &row.amount)));
-                if !has_label(NO_LABEL) && tried_batches.insert(batch) {
-                    ensure!(
-                        !spellings.iter().any(|it| has_label(it)),
-                        self.describe_other_spelling()
-                    );
-                }
-            }
-            Ok(None)
+            let rows = found.iter().flatten().filter(|it| it.iso20022.is_none());
+            Ok(self.has_row_of_label(rows)?.then_some(()))
         };
         let row_groups = self.sender.list_partitions().iter().chain(&self.other_row_groups);
         let (row_groups, search) =
@@ -293,6 +329,41 @@ impl<'a> LabeledImport<'a> {
         let found =
             search_debits(row_groups, &self.rows.items, search, SearchScope::Banks, find_row);
         Ok(found.await?.is_some())
+    }
+
+    /// Returns whether the id of one of `transfers`, which this file lacks, is derived from the label.
+    /// Fails if it finds a row under another spelling.
+    fn has_row_of_label<'t>(
+        &self,
+        transfers: impl IntoIterator<Item = &'t Transfer>,
+    ) -> Result<bool> {
+        let mut tried_batches = HashSet::new();
+        for transfer in transfers {
+            let row = TransferRequest::from(transfer.clone());
+            // The file can have the earlier ones of identical rows.
+            let mut ids = (0..).map(|occurrence| compute_id(self.label, &row, occurrence));
+            if ids.find(|id| !self.get_row_indexes().contains_key(id)) == Some(row.id) {
+                return Ok(true);
+            }
+            // The rows of a batch share their block and label, so the thousands of spellings are
+            // tried on one. `credits` selects a second one, because a block can have two batches.
+            let credits = self.credits.get_or_init(|| {
+                self.rows.items.iter().map(|row| (&row.credit_account, &row.amount)).collect()
+            });
+            let batch =
+                (transfer.position.height, credits.contains(&(&row.credit_account, &row.amount)));
+            let has_label = |label: &str| row.id == compute_id(label, &row, 0);
+            if !has_label(NO_LABEL) && tried_batches.insert(batch) {
+                let spellings = self.spellings.get_or_init(|| list_likely_spellings(self.label));
+                ensure!(!spellings.iter().any(|it| has_label(it)), self.describe_other_spelling());
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the index of each row by its id.
+    fn get_row_indexes(&self) -> &HashMap<Uuid, usize> {
+        self.row_indexes.get_or_init(|| self.rows.items.iter().map(|row| row.id).zip(0..).collect())
     }
 }
 

@@ -35,9 +35,13 @@ pub fn compute_file_digest(ids: impl IntoIterator<Item = Uuid>) -> u128 {
     compute_digest(ids.as_flattened())
 }
 
+/// Returns the debit account and the credit account of the markers of `row_group`.
+pub fn list_marker_accounts(row_group: &RowGroup) -> [AccountId; 2] {
+    MARKER_ACCOUNT_NUMBERS.map(|number| AccountId::new(&row_group.region, row_group.bank, number))
+}
+
 pub fn build_marker(row_group: &RowGroup, id: Uuid, note: &str) -> TransferRequest {
-    let [debit_account, credit_account] = MARKER_ACCOUNT_NUMBERS
-        .map(|number| AccountId::new(&row_group.region, row_group.bank, number));
+    let [debit_account, credit_account] = list_marker_accounts(row_group);
     TransferRequest {
         id,
         debit_account,

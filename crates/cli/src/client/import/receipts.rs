@@ -1,6 +1,6 @@
 //! The file of `--receipts`: one reply on each line.
 //!
-//! A kill or a full disk can leave part of a line, after which no later line could be verified. Its
+//! A kill or a full disk can leave part of a line, and a power cut can leave zeros in it. Its
 //! rows have no result yet, so the next run gets their receipts again, and removes the part.
 
 use std::{
@@ -14,6 +14,7 @@ use serde::{Serialize, de::IgnoredAny};
 
 /// No reply is longer.
 const MAX_LINE_BYTES: u64 = 64 << 20;
+const FIRST_READ_BYTES: u64 = 64 << 10;
 
 pub struct ReceiptFile(File);
 
@@ -37,21 +38,37 @@ impl ReceiptFile {
         written.and_then(|()| self.0.sync_data())
     }
 
-    /// Removes a last line that is truncated JSON, and terminates any other.
+    /// Cuts the last line at its first zero. Then removes it if it is truncated JSON, and
+    /// terminates it otherwise.
     fn end_last_line(&self) -> io::Result<()> {
         let length = self.0.metadata()?.len();
-        let read_tail = |byte_count: u64| {
-            let mut tail = vec![0; byte_count.min(length) as usize];
-            self.0.read_exact_at(&mut tail, length.saturating_sub(byte_count)).map(|()| tail)
-        };
-        if matches!(read_tail(1)?[..], [] | [b'\n']) {
+        let line = self.read_last_line(length)?;
+        let text = line.split(|&byte| byte == 0).next().expect("a split has a first part");
+        if line.is_empty() || text.ends_with(b"\n") {
             return Ok(());
         }
-        let tail = read_tail(MAX_LINE_BYTES)?;
-        let line = tail.rsplit(|&byte| byte == b'\n').next().expect("a split has a last part");
-        match serde_json::from_slice::<IgnoredAny>(line) {
-            Err(error) if error.is_eof() => self.0.set_len(length - line.len() as u64),
-            _ => (&self.0).write_all(b"\n"),
+        let start = length - line.len() as u64;
+        match serde_json::from_slice::<IgnoredAny>(text) {
+            Err(error) if error.is_eof() => self.0.set_len(start),
+            Err(_) => (&self.0).write_all(b"\n"),
+            Ok(_) => {
+                self.0.set_len(start + text.len() as u64)?;
+                (&self.0).write_all(b"\n")
+            }
+        }
+    }
+
+    /// Includes its line end. A power cut can keep that, and lose an earlier page of the line.
+    fn read_last_line(&self, length: u64) -> io::Result<Vec<u8>> {
+        let mut byte_count = FIRST_READ_BYTES;
+        loop {
+            let mut tail = vec![0; byte_count.min(length) as usize];
+            self.0.read_exact_at(&mut tail, length.saturating_sub(byte_count))?;
+            match tail[..tail.len().saturating_sub(1)].iter().rposition(|&byte| byte == b'\n') {
+                Some(index) => return Ok(tail.split_off(index + 1)),
+                None if byte_count >= length.min(MAX_LINE_BYTES) => return Ok(tail),
+                None => byte_count *= 4,
+            }
         }
     }
 }
@@ -78,6 +95,11 @@ mod tests {
             ("{\"resu", "[2]\n"),
             ("[1]", "[1]\n[2]\n"),
             ("{\n}", "{\n}\n[2]\n"),
+            ("[1]\n{\"resu\0\0\0", "[1]\n[2]\n"),
+            ("[1]\n\0\0\0", "[1]\n[2]\n"),
+            ("[1]\0\0\0", "[1]\n[2]\n"),
+            ("[1]\n{\"re\0\0\0\":[]}\n", "[1]\n[2]\n"),
+            (&format!("[1]\n{}", "\0".repeat(300_000)), "[1]\n[2]\n"),
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, contents).unwrap();

@@ -29,7 +29,7 @@ static PROGRESS_BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new
 /// What became of one row.
 #[derive(Clone)]
 pub enum RowResult {
-    /// `--dry-run` accepted it.
+    /// `--dry-run` accepted it, and found no record of it.
     Valid,
     /// `--dry-run` found that its deadline has passed.
     Expired,
@@ -186,22 +186,28 @@ impl Sender<'_, TransferRequest> {
         get_id: impl Fn(usize) -> Option<Uuid>,
         is_match: impl Fn(usize, &Transfer) -> bool,
     ) -> Result<BTreeMap<usize, Position>> {
+        self.map_transfers(get_id, |index, it| is_match(index, &it).then_some(it.position)).await
+    }
+
+    /// Like [`Self::find_transfers`], but returns what `convert` makes of each transfer.
+    pub async fn map_transfers<V>(
+        &self,
+        get_id: impl Fn(usize) -> Option<Uuid>,
+        convert: impl Fn(usize, Transfer) -> Option<V>,
+    ) -> Result<BTreeMap<usize, V>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
         let searches = self.row_groups.iter().map(async |row_group| {
-            let mut positions = Vec::new();
+            let mut values = Vec::new();
             for chunk in row_group.row_indexes.chunks(MAX_BATCH_ITEMS) {
                 let (indexes, ids): (Vec<_>, Vec<_>) =
                     chunk.iter().filter_map(|&index| Some((index, get_id(index)?))).unzip();
                 let transfers =
                     lookup_sent_transfers(&row_group.client, &row_group.region, &ids).await?;
-                positions.extend(indexes.into_iter().zip(transfers).filter_map(
-                    |(index, found)| {
-                        Some((index, found.filter(|it| is_match(index, it))?.position))
-                    },
-                ));
+                let found = indexes.into_iter().zip(transfers);
+                values.extend(found.filter_map(|(index, it)| Some((index, convert(index, it?)?))));
                 progress.inc(chunk.len() as u64);
             }
-            anyhow::Ok(positions)
+            anyhow::Ok(values)
         });
         Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }

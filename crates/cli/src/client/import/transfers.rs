@@ -7,7 +7,7 @@ use clap::Args;
 use jiff::Timestamp;
 use zledger_client::{
     Client, Error,
-    api::{AccountId, BatchReply, ReceiptMode, TransferRequest, Uuid},
+    api::{AccountId, BatchReply, ReceiptMode, Transfer, TransferRequest, Uuid},
 };
 use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 
@@ -17,7 +17,7 @@ use super::{
     completeness::{ControlTotal, check_last_cell, check_totals},
     derived_ids::{NO_LABEL, assign_ids, compute_id},
     earlier_debits::SearchArguments,
-    labels::LabeledImport,
+    labels::{CheckedRows, LabeledImport},
     load_genesis, parse_account, parse_currency,
     repetitions::{PaidRows, RepetitionCheck},
     report::{Reporter, check_results},
@@ -93,7 +93,8 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
     let mut labeled = None;
     if let Some((label, unlabeled_ids)) = label.zip(unlabeled_ids.as_ref()) {
         let import = LabeledImport::new(label, &arguments, &genesis, &sender, &rows);
-        let (recorded, markers) = import.check_rows().await.context("nothing was sent")?;
+        let CheckedRows { recorded, new_markers, rebuilt_rows } =
+            import.check_rows().await.context("nothing was sent")?;
         let mut check =
             RepetitionCheck::new(label, &genesis, &sender, &rows, unlabeled_ids, recorded);
         if !arguments.repeat
@@ -102,13 +103,21 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
         {
             return refuse_paid_rows(Reporter::open(file, options.json)?, &rows, paid_rows);
         }
+        if !arguments.repeat {
+            check.check_rebuilt_rows(&rebuilt_rows).context("nothing was sent")?;
+        }
         let search = &arguments.search;
         check.check_labels(search, arguments.repeat).await.context("nothing was sent")?;
-        labeled = Some((import, markers, check));
+        labeled = Some((import, new_markers, check));
     }
+    // A failed lookup must not truncate the results of an earlier run.
+    let predictions = match file.dry_run {
+        true => Some(predict_results(&sender, &rows).await.context("nothing was sent")?),
+        false => None,
+    };
     let reporter = Reporter::open(file, options.json)?;
-    let results = if file.dry_run {
-        predict_results(&sender, &rows).await?
+    let results = if let Some(results) = predictions {
+        results
     } else {
         if let Some((import, markers, check)) = labeled {
             import.record_markers(markers).await.context("no row was sent")?;
@@ -147,18 +156,34 @@ async fn predict_results(
     sender: &Sender<'_, TransferRequest>,
     rows: &Rows<TransferRequest>,
 ) -> Result<Vec<RowResult>> {
-    let now = Timestamp::now();
-    let is_expired = |row: &TransferRequest| row.deadline.is_some_and(|deadline| deadline < now);
-    let mut results = vec![RowResult::Valid; rows.items.len()];
-    if rows.items.iter().any(is_expired) {
-        let recorded = sender.find_recorded_rows().await?;
-        for (index, row) in rows.items.iter().enumerate() {
-            if is_expired(row) && !recorded.contains_key(&index) {
-                results[index] = RowResult::Expired;
-            }
-        }
+    let convert = |index: usize, it: Transfer| {
+        let result = RowResult::Recorded(it.status, it.reason, it.position.clone());
+        Some(if has_same_content(&rows.items[index], it) { result } else { RowResult::Conflict })
+    };
+    let mut recorded = sender.map_transfers(|index| Some(rows.items[index].id), convert).await?;
+    if !recorded.is_empty() {
+        let (count, row_count) = (recorded.len(), rows.items.len());
+        eprintln!("warning: the ids of {count} of {row_count} rows are already recorded");
     }
-    Ok(results)
+    let now = Timestamp::now();
+    let results = rows.items.iter().enumerate().map(|(index, row)| {
+        let is_expired = row.deadline.is_some_and(|deadline| deadline < now);
+        recorded.remove(&index).unwrap_or(if is_expired {
+            RowResult::Expired
+        } else {
+            RowResult::Valid
+        })
+    });
+    Ok(results.collect())
+}
+
+/// The ledger records a deadline in milliseconds.
+fn has_same_content(row: &TransferRequest, recorded: Transfer) -> bool {
+    let [expected_ms, actual_ms] =
+        [row.deadline, recorded.deadline].map(|it| it.map(Timestamp::as_millisecond));
+    expected_ms == actual_ms
+        && recorded.return_of.is_none()
+        && *row == TransferRequest { deadline: row.deadline, ..recorded.into() }
 }
 
 fn parse_rows(

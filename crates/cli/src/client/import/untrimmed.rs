@@ -10,6 +10,7 @@ use super::{
     Options, Rows,
     derived_ids::{NO_LABEL, assign_ids, derive_ids},
     labels::is_label_bound_to,
+    reference_forms::derive_ids_by_form,
     sender::Sender,
 };
 
@@ -22,6 +23,8 @@ pub struct UnlabeledIds {
     pub trimmed: Vec<Uuid>,
     /// Empty if trimming has changed no row.
     pub untrimmed: Vec<Uuid>,
+    /// See [`derive_ids_by_form`].
+    pub by_form: [Option<Vec<Uuid>>; 3],
 }
 
 impl UntrimmedReferences {
@@ -34,6 +37,7 @@ impl UntrimmedReferences {
         UnlabeledIds {
             trimmed: derive_ids(NO_LABEL, trimmed),
             untrimmed: derive_ids(NO_LABEL, &untrimmed),
+            by_form: derive_ids_by_form(trimmed),
         }
     }
 

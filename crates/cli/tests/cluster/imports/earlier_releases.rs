@@ -55,12 +55,20 @@ async fn start_after_imports(release: &str, is_sent: fn(&TransferRequest) -> boo
     let cluster = start_set(release, |_| ()).await;
     cluster.open_account("sg:1:71", 100_000).await;
     cluster.open_account("sg:2:71", 0).await;
+    send_released_requests(&cluster, release, is_sent).await;
+    cluster
+}
+
+async fn send_released_requests(
+    cluster: &TestCluster,
+    release: &str,
+    is_sent: fn(&TransferRequest) -> bool,
+) {
     let requests: BTreeMap<&str, Vec<TransferRequest>> =
         serde_json::from_str(RELEASED_REQUESTS).unwrap();
     for request in requests[release].iter().filter(|request| is_sent(request)) {
         cluster.send_transfer(request).await;
     }
-    cluster
 }
 
 #[tokio::test]
@@ -117,6 +125,26 @@ async fn check_resent_imports(release: &str) {
     let rows = "sg:1:71,sg:2:71,5,JPY,New,\nsg:1:71,sg:2:71,6,JPY,New,\n";
     assert_imported(&cluster, rows, &["--label=second"]);
     assert_eq!(cluster.get_balances("sg:2:71").await, (PAID_AMOUNT + 5 + 14 + 300 + 11, 0));
+}
+
+#[tokio::test]
+async fn imports_of_earlier_releases_are_found_after_the_first_import_of_this_one() {
+    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+        let cluster = start_after_imports(release, |_| false).await;
+        let (rent, options) = ("sg:1:71,sg:2:71,5,JPY,Rent,\n".repeat(2), "--allow-identical-rows");
+        assert_imported(&cluster, &rent, &["--label=January", options]);
+        assert_imported(&cluster, &rent, &["--label=February", "--repeat", options]);
+        send_released_requests(&cluster, release, |_| true).await;
+        for (_, rows) in LABELED_FILES {
+            let output =
+                run_import(&cluster, "transfer", format!("{HEADER}{rows}"), &["--label=new"]);
+            assert_failure(&output, "a release before 0.4.0 may have");
+        }
+        // The search now reads the rows of this release too, which are no reason to refuse.
+        let rows = format!("{rent}sg:1:71,sg:2:71,6,JPY,Fee,\n");
+        assert_imported(&cluster, &rows, &["--label=March", options]);
+        assert_eq!(cluster.get_balances("sg:2:71").await, (PAID_AMOUNT + 36, 0), "{release}");
+    }
 }
 
 #[tokio::test]

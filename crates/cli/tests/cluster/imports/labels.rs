@@ -182,3 +182,23 @@ async fn row_that_lost_its_id_is_refused_without_a_label_and_is_new_under_one() 
         assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
     }
 }
+
+#[tokio::test]
+async fn paid_file_is_refused_under_a_new_label_in_any_form_of_its_references() {
+    let cluster = start_funded_cluster().await;
+    let references = [
+        "Salary M\u{fc}ller",
+        "Salary Mu\u{308}ller",
+        "Salary\u{a0}M\u{fc}ller",
+        "Salary  M\u{fc}l\u{ad}ler\u{200b}",
+    ];
+    for (amount, original) in (1..).zip(references) {
+        let format_rows = |reference| format_row(amount, reference) + &format_row(100, "Fee");
+        assert_imported(&cluster, &format_rows(original), &[&format!("--label={amount}")]);
+        for reference in references {
+            let output = import_rows(&cluster, &format_rows(reference), &["--label=new"]);
+            assert_failure(&output, &format!("imported before, under the label \"{amount}\""));
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (410, 0));
+}
