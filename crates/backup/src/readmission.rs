@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::{Client, api};
 use zledger_config::{read_json, write_json};
@@ -26,12 +25,12 @@ use zledger_replica::readmission::{
 use zledger_state::Ledger;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, Command, Control, CredentialId, EpochStart, Event, Genesis, Hash, HoldVerdict,
-    LostWrite, MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion, ReadmissionRequest,
-    RebuildStep, Receipt, RegionId, Request, TreeHead, is_valid_justification,
+    AdminAction, Command, Control, CredentialId, EndorsedMemberSet, EpochStart, Event, Genesis,
+    Hash, HoldVerdict, LostWrite, MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion,
+    ReadmissionRequest, RebuildStep, Receipt, RegionId, Request, TreeHead, is_valid_justification,
 };
 
-use self::peers::Peers;
+use self::peers::{Peers, read_unix_ms};
 use self::preconditions::{check_order, check_preconditions};
 use self::stored_plan::PlanInputs;
 use crate::check::{compare_with_regions, require_no_answer};
@@ -50,6 +49,8 @@ pub struct RequestOptions {
     pub attestation: String,
     /// See [`ReadmissionOptions::skipped_regions`].
     pub skipped_regions: Vec<String>,
+    /// See [`RebuildOptions::host_sets`].
+    pub host_sets: Vec<Arc<EndorsedMemberSet>>,
     /// The backups from which skipped regions are to be readmitted afterwards.
     pub other_backups: Vec<Archive>,
 }
@@ -63,6 +64,8 @@ pub struct ReadmissionOptions {
     pub skipped_regions: Vec<String>,
     /// See [`RebuildOptions::decision`].
     pub decision: Option<(HoldVerdict, String)>,
+    /// See [`RebuildOptions::host_sets`].
+    pub host_sets: Vec<Arc<EndorsedMemberSet>>,
     /// [`RebuildOptions::receipts`], in Base64.
     pub receipts: Vec<String>,
 }
@@ -125,7 +128,7 @@ pub async fn request_readmission(
     genesis: &Arc<Genesis>,
     client: &Client,
     replica_urls: &BTreeMap<u8, String>,
-    RequestOptions { operator, attestation, skipped_regions, other_backups }: RequestOptions,
+    RequestOptions { operator, attestation, skipped_regions, host_sets, other_backups }: RequestOptions,
     report_progress: Progress<'_>,
 ) -> Result<(api::ReadmissionRequest, PathBuf)> {
     ensure!(
@@ -171,8 +174,9 @@ pub async fn request_readmission(
         decision: Some((HoldVerdict::Deliver, attestation.clone())),
         receipts: Vec::new(),
         lost_writes: Vec::new(),
-        time_ms: Timestamp::now().as_millisecond().try_into()?,
+        time_ms: read_unix_ms()?,
         missed_requests: sources.list_missed_requests(&backup.ledger).await?,
+        host_sets,
     };
     plan_rebuild(archive, genesis, &mut backup, &peers, &options)?;
     clearance.execute_restore_block(&mut backup)?;
@@ -241,7 +245,7 @@ pub async fn prepare_readmission(
     options: ReadmissionOptions,
     report_progress: Progress<'_>,
 ) -> Result<ReadmissionReport> {
-    let ReadmissionOptions { operator, skipped_regions, decision, receipts } = options;
+    let ReadmissionOptions { operator, skipped_regions, decision, host_sets, receipts } = options;
     let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
         .context("the backup has no request; run `zledger backup request-readmission`")?;
     archive.omit_uncommitted_blocks(document.base_height);
@@ -302,8 +306,9 @@ pub async fn prepare_readmission(
         decision,
         receipts,
         lost_writes,
-        time_ms: Timestamp::now().as_millisecond().try_into()?,
+        time_ms: read_unix_ms()?,
         missed_requests: sources.list_missed_requests(&backup.ledger).await?,
+        host_sets,
     };
     let inputs = PlanInputs::new(&options, &sources.regions, indeterminate_count);
     let entries = match inputs.load_entries(archive)? {

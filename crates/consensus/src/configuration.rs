@@ -86,7 +86,8 @@ impl Configuration {
             && !self.learners.iter().any(|learner| self.voters.contains(learner))
     }
 
-    pub(crate) fn encode_context(&self) -> Bytes {
+    /// Returns the [`Entry::context`] of the entry that introduces it.
+    pub fn encode_context(&self) -> Bytes {
         let prefix = [CONFIGURATION_ENTRY_VERSION].into_iter().chain(self.number.to_le_bytes());
         let voters = [self.voters.count_members()].into_iter().chain(self.voters.iter());
         prefix.chain(voters).chain(self.learners.iter()).collect()

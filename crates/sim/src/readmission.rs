@@ -346,6 +346,7 @@ impl World {
             lost_writes: list_lost_writes(&self.genesis, &ledger, &collectors, &[]),
             time_ms: START_UNIX_MS + self.now_us / 1000,
             missed_requests,
+            host_sets: Vec::new(),
         };
         let last = entries.last().expect("the backup has a signing point");
         match plan_readmission(

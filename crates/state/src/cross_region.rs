@@ -12,7 +12,7 @@ use zledger_types::{
 };
 
 use crate::channel::Channel;
-use crate::rules::record_member_set;
+use crate::rules::{record_member_set, restore_member_set};
 
 /// What a region knows about, and owes to, the other regions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +103,12 @@ impl CrossRegionState {
                 attestation.verify(&self.membership.history).ok()?;
             }
             Control::RecordMemberSet(endorsed) => {
-                record_member_set(Arc::make_mut(&mut self.membership), endorsed)?
+                let is_rebuilding = self.administration.readmissions.is_rebuilding;
+                let membership = Arc::make_mut(&mut self.membership);
+                match is_rebuilding && self.administration.protocol_version >= ProtocolVersion::V5 {
+                    true => restore_member_set(membership, endorsed)?,
+                    false => record_member_set(membership, endorsed)?,
+                }
             }
             Control::CaptureState { .. } => {
                 (control.get_version() <= self.administration.protocol_version).then_some(())?;

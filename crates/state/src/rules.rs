@@ -17,6 +17,7 @@ pub(crate) use self::approvals::authorize_supply_change;
 pub use self::directory::change_directory;
 pub use self::membership::{
     MemberChangeError, derive_successor, execute_member_action, record_member_set,
+    restore_member_set,
 };
 pub(crate) use self::readmission::{apply_rebuild_step, record_adoption};
 pub(crate) use self::senders::check_attributed_sender;

@@ -596,7 +596,9 @@ impl Machine {
                 })?;
             }
             Control::RecordMemberSet(endorsed) => {
-                require_rule(rules::accept_member_set(&mut self.membership, endorsed), || {
+                let is_valid =
+                    rules::accept_member_set(&mut self.membership, &self.administration, endorsed);
+                require_rule(is_valid, || {
                     "the member set is not the next one, or is not endorsed".into()
                 })?;
             }

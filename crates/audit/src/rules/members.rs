@@ -5,15 +5,23 @@ use std::sync::Arc;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
-    EndorsedMemberSet, Endpoints, Enrollment, Member, MemberChange, MemberSet, Membership,
+    Administration, EndorsedMemberSet, Endpoints, Enrollment, Member, MemberChange, MemberSet,
+    Membership, ProtocolVersion,
 };
 
 const MAX_VOTER_COUNT: usize = 9;
 const MAX_URL_BYTES: usize = 256;
 
 /// Executes a `RecordMemberSet` command, and returns whether it took effect.
-pub fn accept_member_set(membership: &mut Membership, endorsed: &Arc<EndorsedMemberSet>) -> bool {
-    if endorsed.set.region != membership.region {
+pub fn accept_member_set(
+    membership: &mut Membership,
+    administration: &Administration,
+    endorsed: &Arc<EndorsedMemberSet>,
+) -> bool {
+    let may_repeat_lost_set = administration.readmissions.is_rebuilding
+        && administration.protocol_version >= ProtocolVersion::V5
+        && membership.pending.is_none();
+    if endorsed.set.region != membership.region || may_repeat_lost_set {
         return membership.history.insert(endorsed) == Ok(true);
     }
     let Membership { pending, history, .. } = membership;

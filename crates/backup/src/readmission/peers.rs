@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use zledger_client::{Client, api};
-use zledger_replica::readmission::EvidenceCollector;
+use zledger_replica::readmission::{EvidenceCollector, require_confirmed_time};
 use zledger_state::Ledger;
 use zledger_types::service::EvidenceQuery;
 use zledger_types::{
@@ -160,9 +160,12 @@ impl<'a> Peers<'a> {
                     anyhow!("cannot read the evidence of {name}: {error}{remedy}")
                 })?)?;
             }
-            Ok(collector)
+            anyhow::Ok(collector)
         };
-        try_join_all(self.regions.iter().map(read_peer)).await
+        let start_ms = read_unix_ms()?;
+        let peers = try_join_all(self.regions.iter().map(read_peer)).await?;
+        require_confirmed_time(&peers, [start_ms, read_unix_ms()?])?;
+        Ok(peers)
     }
 
     /// Lists the thresholds of peers for which `backup` has a higher one or none.
@@ -193,4 +196,8 @@ impl<'a> Peers<'a> {
         });
         Ok(writes.collect())
     }
+}
+
+pub(super) fn read_unix_ms() -> Result<u64> {
+    Ok(jiff::Timestamp::now().as_millisecond().try_into()?)
 }

@@ -27,6 +27,8 @@ pub(super) struct PlanInputs {
     peers: Vec<RegionId>,
     decision: Option<(HoldVerdict, String)>,
     receipt_hashes: BTreeSet<Hash>,
+    #[serde(default)]
+    host_set_hashes: BTreeSet<Hash>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ impl PlanInputs {
             peers: peers.to_vec(),
             decision: options.decision.clone().filter(|_| indeterminate_count > 0),
             receipt_hashes: options.receipts.iter().map(Format::compute_hash).collect(),
+            host_set_hashes: options.host_sets.iter().map(|it| it.set.compute_hash()).collect(),
         }
     }
 
@@ -60,8 +63,8 @@ impl PlanInputs {
         }
         ensure!(
             inputs == *self,
-            "an earlier run had another --indeterminate, --justification or --receipts, and a host \
-             may have its blocks. Repeat its arguments; or {}",
+            "an earlier run had another --indeterminate, --justification, --receipts or --listing, \
+             and a host may have its blocks. Repeat its arguments; or {}",
             remedy()
         );
         read_rebuild(archive, rebuild_hash).map(Some).with_context(remedy)

@@ -44,6 +44,7 @@ fn request_from_backup(checkpoint_count: u8, peer_chains: &[Chain]) -> anyhow::R
         operator: Default::default(),
         attestation: "The hosts are destroyed".into(),
         skipped_regions: Vec::new(),
+        host_sets: Vec::new(),
         other_backups: Vec::new(),
     };
     let replica_urls = BTreeMap::new();

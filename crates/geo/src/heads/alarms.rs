@@ -5,6 +5,7 @@
 //!
 //! A declared loss has no evidence, so no third region adopts it. The lost region is told, in case it
 //! starts from a retired epoch, and stops once all regions that it could settle with have told it.
+//! An approved readmission retires the earlier epochs in the same way, in case old hosts start again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +29,7 @@ pub(crate) struct Alarms {
     is_named: Vec<bool>,
     /// Each region's approved epoch, or `None` from an approval until the epoch's first head.
     epochs: Vec<Option<u32>>,
-    /// The retired epoch of each peer that this region has declared lost.
+    /// The last retired epoch of each peer that this region has declared lost, or has yet to readmit.
     lost_epochs: BTreeMap<RegionId, u32>,
     /// The peers that have declared this region lost.
     declaring_peers: BTreeSet<RegionId>,
@@ -60,9 +61,13 @@ impl Alarms {
 
     /// Takes the alarms that the regional log has committed.
     pub fn adopt_recorded(&mut self, view: &RegionView) {
+        self.lost_epochs.clear();
         for (region, epoch) in (0..).map(RegionId).zip(&mut self.epochs) {
-            *epoch = (!view.is_channel_closed(region))
-                .then(|| view.administration.readmissions.get_epoch(region));
+            let approved_epoch = view.administration.readmissions.get_epoch(region);
+            *epoch = (!view.is_channel_closed(region)).then_some(approved_epoch);
+            if epoch.is_none() {
+                self.lost_epochs.insert(region, approved_epoch - 1);
+            }
         }
         for alarm in view.peers.iter().filter_map(|peer| peer.alarm.as_ref()) {
             self.insert_alarm(alarm);
@@ -96,7 +101,6 @@ impl Alarms {
     /// Forgets the alarm about `region`, whose readmission was approved.
     pub fn resolve_alarm(&mut self, region: RegionId) {
         self.is_named[region.index()] = false;
-        self.lost_epochs.remove(&region);
         self.declaring_peers.remove(&region);
         self.unproposed.retain(|alarm| alarm.region != region);
         self.portable.retain(|message| match message {

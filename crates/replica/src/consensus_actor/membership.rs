@@ -61,6 +61,16 @@ impl MembershipState {
     }
 }
 
+/// Returns the consensus group of `set`.
+pub(crate) fn create_configuration(set: &MemberSet) -> Configuration {
+    let learners = set.members.iter().filter(|(_, member)| !member.is_voter);
+    Configuration {
+        number: set.number,
+        voters: set.list_voters().collect(),
+        learners: learners.map(|(replica, _)| *replica).collect(),
+    }
+}
+
 impl Submission {
     /// Returns whether it was checked against the members that keep up with the sender as leader.
     pub(super) fn is_member_command(&self) -> bool {
@@ -195,12 +205,7 @@ impl ConsensusActor {
         // The signing point replaces the heads that the gateway withheld while the set was pending.
         let time_ms = self.choose_block_time(now).unwrap_or(0);
         let block = Block { time_ms, is_signing_point: true, requests: Vec::new(), commands };
-        let learners = pending.members.iter().filter(|(_, member)| !member.is_voter);
-        let configuration = Configuration {
-            number: pending.number,
-            voters: pending.list_voters().collect(),
-            learners: learners.map(|(replica, _)| *replica).collect(),
-        };
+        let configuration = create_configuration(pending);
         if let Some(height) =
             self.consensus.propose_configuration(configuration, block.encode().into())
         {

@@ -54,6 +54,7 @@ pub(crate) use self::leadership_transfer::Resource;
 use self::local_writes::LossTracker;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
+pub(crate) use self::membership::create_configuration;
 pub use self::message::{
     AssignedPositions, ConsensusActorMessage, ConsensusInput, Leadership, Submission, SubmitError,
 };

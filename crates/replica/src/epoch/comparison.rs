@@ -1,9 +1,9 @@
 //! Compares the log that a recovery has selected with what hosts and other regions have recorded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_consensus::LogPosition;
-use zledger_types::MemberSet;
+use zledger_types::{MemberSet, TreeHead};
 
 use super::{PeerEvidence, RecoveryStep, ReplicaReport};
 use crate::log_proof::LogEnd;
@@ -36,10 +36,25 @@ pub(super) fn create_query(
     };
     RecoveryStep::Report {
         heights: reports.values().flat_map(list_heights).collect(),
-        block_trees: (peers.iter().map(|peer| peer.block_tree))
-            .chain(peers.iter().filter_map(|peer| Some(peer.epochs.approved?.base)))
-            .collect(),
+        block_trees: list_trees(reports, peers).collect(),
     }
+}
+
+/// Iterates over the peers' trees, their approved bases, and a tree with the height of each recent
+/// member set. Those make the selected replica execute its uncommitted blocks that far.
+fn list_trees(
+    reports: &BTreeMap<u8, ReplicaReport>,
+    peers: &[PeerEvidence],
+) -> impl Iterator<Item = TreeHead> {
+    let hosts = reports.values().flat_map(|it| it.recorded_sets.iter().chain(&it.member_sets));
+    let sets = hosts.chain(peers.iter().flat_map(|peer| &peer.member_sets));
+    let executed_height = reports.values().map(|it| it.executed_height).min().unwrap_or(0);
+    let heights = sets.map(|set| set.height).filter(|&height| height > executed_height);
+    let set_trees = BTreeSet::from_iter(heights)
+        .into_iter()
+        .map(|size| TreeHead { size, ..Default::default() });
+    let bases = peers.iter().filter_map(|peer| Some(peer.epochs.approved?.base));
+    peers.iter().map(|peer| peer.block_tree).chain(bases).chain(set_trees)
 }
 
 /// `source` is the reply to the result of [`create_query`].
@@ -73,11 +88,21 @@ pub(super) fn compare_log(
             ));
         }
         for set in report.recorded_sets.iter().chain(&report.member_sets) {
-            if is_set_lost(set, source) && !findings.lost_sets.contains(set) {
+            if !source.member_sets.contains(set) && !findings.lost_sets.contains(set) {
                 findings.host_losses.push(format!("replica {replica} has {}", describe_set(set)));
                 findings.lost_sets.push(set.clone());
             }
         }
+    }
+    let mut answers = list_trees(reports, peers).zip(&source.are_trees_contained);
+    if let Some((tree, _)) =
+        answers.find(|(tree, answer)| tree.size <= base_height && answer.is_none())
+    {
+        findings.refusals.push(format!(
+            "replica {} has not compared its uncommitted blocks up to height {}. Repeat the \
+             command, with this release on the replica",
+            source.address.1, tree.size
+        ));
     }
     let log = LogEnd { height: base_height, epoch_start: source.recorded_height.1 };
     for (peer, is_contained) in peers.iter().zip(&source.are_trees_contained) {
@@ -87,17 +112,13 @@ pub(super) fn compare_log(
             // The other regions keep the heads that a readmission has given up.
             _ if peer.epochs.get_head_epoch() < log.epoch_start.map_or(0, |it| it.epoch) => {}
             Some(true) => {}
-            None if height <= base_height => findings.refusals.push(format!(
-                "{name} has seen height {height}, and replica {} has not compared its uncommitted \
-                 blocks with that. Repeat the command, with this release on the replica",
-                source.address.1
-            )),
+            None if height <= base_height => {}
             _ => {
                 let absence = describe_absence(height);
                 findings.peer_losses.push(format!("{name} has seen height {height}; {absence}"));
             }
         }
-        for set in peer.member_sets.iter().filter(|set| is_set_lost(set, source)) {
+        for set in peer.member_sets.iter().filter(|set| !source.member_sets.contains(set)) {
             findings.peer_losses.push(format!("{name} has {}", describe_set(set)));
             if !findings.lost_sets.contains(set) {
                 findings.lost_sets.push(set.clone());
@@ -105,12 +126,6 @@ pub(super) fn compare_log(
         }
     }
     findings
-}
-
-/// A set among the blocks that `source` has not executed is taken to be in them.
-fn is_set_lost(set: &MemberSet, source: &ReplicaReport) -> bool {
-    let unexecuted_heights = source.executed_height + 1..=source.log.last.index;
-    !source.member_sets.contains(set) && !unexecuted_heights.contains(&set.height)
 }
 
 fn describe_set(MemberSet { number, height, members, .. }: &MemberSet) -> String {

@@ -341,7 +341,8 @@ fn check_majority(
     (2 * unlisted.len() >= voters.len()).then(|| {
         format!(
             "replicas {unlisted:?} are absent or lack the keys that the log lists, so no majority \
-             could sign. If the keys were rotated, restore a backup from after that"
+             could sign. If the keys were rotated, restore a backup from after that, or readmit the \
+             region with --listing (docs/operators/readmission.md)"
         )
     })
 }

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use zledger_consensus::Entry;
 use zledger_state::{CommandResult, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, Block, Command, Control, Currency, LedgerTime, Outcome, RebuildStep, Request,
-    split_into_batches,
+    AccountId, Block, Command, Control, Currency, EndorsedMemberSet, LedgerTime, Outcome,
+    RebuildStep, Request, split_into_batches,
 };
 
 use super::require;
+use crate::consensus_actor::create_configuration;
 use crate::create_restore_entry;
 
 pub(super) struct BlockBuilder<'a, O> {
@@ -57,6 +59,14 @@ impl<'a, O: Outbox> BlockBuilder<'a, O> {
 
     pub fn push_control(&mut self, control: Control) -> io::Result<()> {
         self.push_commands(vec![Command::Control(control)])
+    }
+
+    /// Records the region's own next set, in an entry that also changes the consensus group.
+    pub fn push_member_set(&mut self, endorsed: &Arc<EndorsedMemberSet>) -> io::Result<()> {
+        self.push_control(Control::RecordMemberSet(endorsed.clone()))?;
+        let entry = self.entries.last_mut().expect("the command has an entry");
+        entry.context = create_configuration(&endorsed.set).encode_context();
+        Ok(())
     }
 
     pub fn push_commands(&mut self, commands: Vec<Command>) -> io::Result<()> {

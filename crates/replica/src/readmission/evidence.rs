@@ -277,13 +277,7 @@ impl EvidenceCollector {
         let ChannelStatement { cut, members, .. } = self.get_statement();
         let mut history = self.membership.history.clone();
         for endorsed in members.list_endorsed() {
-            let is_new = history.insert(endorsed).map_err(io::Error::other)?;
-            require(!is_new || endorsed.set.region != request.region, || {
-                let number = endorsed.set.number;
-                format!(
-                    "the backup lacks member set {number} of its region, which {name} has; use a later one"
-                )
-            })?;
+            history.insert(endorsed).map_err(io::Error::other)?;
         }
         let genesis = genesis.with_member_history(history);
         cut.iter()

@@ -11,6 +11,7 @@ mod evidence;
 mod funding;
 mod incoming;
 mod losses;
+mod members;
 mod other_losses;
 mod outcomes;
 mod outgoing;
@@ -21,9 +22,9 @@ use std::sync::Arc;
 use zledger_consensus::Entry;
 use zledger_state::{Ledger, Outbox};
 use zledger_types::{
-    CertifiedHead, Control, CredentialId, Cut, Genesis, HoldVerdict, LostWrite,
-    MAX_CHANNEL_BATCH_SIZE, NumberedHold, ReadmissionRequest, RebuildStep, Receipt, RegionId,
-    get_unix_ms,
+    CLOCK_TOLERANCE_MS, CertifiedHead, Control, CredentialId, Cut, EndorsedMemberSet, Genesis,
+    HoldVerdict, LostWrite, MAX_CHANNEL_BATCH_SIZE, NumberedHold, ReadmissionRequest, RebuildStep,
+    Receipt, RegionId, get_unix_ms,
 };
 
 use self::builder::BlockBuilder;
@@ -38,6 +39,8 @@ use self::outcomes::ProvenCredits;
 /// The new epoch starts this far above every known head. A peer's mirror can have a later lost
 /// height than its heads, and recognizes that by the range.
 const HEIGHT_MARGIN: u64 = 1024;
+/// A running region has certified a head within this time.
+const MAX_HEAD_AGE_MS: u64 = 10_000;
 
 /// What the region's operator contributes to a readmission.
 #[derive(Clone, Debug)]
@@ -52,10 +55,12 @@ pub struct RebuildOptions {
     pub receipts: Vec<Receipt>,
     /// What the chain lists as lost. See [`list_lost_writes`].
     pub lost_writes: Vec<LostWrite>,
-    /// The Unix time. No block gets a later one than this, or than any peer's head.
+    /// The Unix time. No block gets a later one than this, or than [`find_latest_time`].
     pub time_ms: u64,
     /// The readmissions of other regions that the backup lacks, each region's in their order.
     pub missed_requests: Vec<ReadmissionRequest>,
+    /// The region's member sets that its hosts have recorded, each after its predecessor.
+    pub host_sets: Vec<Arc<EndorsedMemberSet>>,
 }
 
 /// Iterates over the incoming holds that the lost blocks may have decided, and whose outcome no
@@ -64,6 +69,36 @@ pub fn list_indeterminate_holds(
     peers: &[EvidenceCollector],
 ) -> impl Iterator<Item = &NumberedHold> {
     peers.iter().flat_map(|evidence| ProvenCredits::new(evidence, peers).list_indeterminate_holds())
+}
+
+/// Returns the latest Unix time among the heads of `peers`. One region's paused time does not lower it.
+pub fn find_latest_time(peers: &[EvidenceCollector]) -> u64 {
+    peers.iter().map(|evidence| get_unix_ms(evidence.get_head().time_ms)).max().unwrap_or(0)
+}
+
+/// Fails unless the peers' heads confirm the client's clock, which showed the Unix times `client_ms`
+/// before and after the evidence was read. The rebuild's time decides deadlines and statements.
+pub fn require_confirmed_time(peers: &[EvidenceCollector], client_ms: [u64; 2]) -> io::Result<()> {
+    let times = peers.iter().map(|evidence| get_unix_ms(evidence.get_head().time_ms));
+    let lag_ms = times.min().unwrap_or(0).saturating_sub(client_ms[1]);
+    require(lag_ms <= CLOCK_TOLERANCE_MS, || {
+        format!(
+            "this client's clock is {lag_ms} ms behind the time of every other region; correct it"
+        )
+    })?;
+    let latest_ms = find_latest_time(peers);
+    let is_ambiguous = |hold: &&NumberedHold| {
+        hold.transfer.is_overdue(client_ms[0].saturating_sub(MAX_HEAD_AGE_MS))
+            && !hold.transfer.is_overdue(latest_ms)
+    };
+    let ambiguous = list_indeterminate_holds(peers).find(is_ambiguous);
+    require(ambiguous.is_none(), || {
+        format!(
+            "a deadline has passed by this client's clock, which is {} ms ahead of the time of every \
+             other region; correct the clocks that are wrong",
+            client_ms[0] - latest_ms
+        )
+    })
 }
 
 /// Executes the rebuild blocks on `ledger` and `outbox`, which are at `last`, the end of the backup
@@ -85,15 +120,14 @@ pub fn plan_readmission(
     }
     let skipped_regions = other_losses::list_skipped_regions(genesis, request.region, peers)?;
     cut.0[request.region.index()] = None;
-    let time_ms = (peers.iter().filter_map(|evidence| cut.get_head(evidence.peer)))
-        .map(|head| get_unix_ms(head.time_ms))
-        .fold(options.time_ms, u64::min);
+    let time_ms = options.time_ms.min(find_latest_time(peers));
 
     require_common_prefix(genesis, (ledger, heads), peers)?;
     let base = ledger.get_view();
     endings::require_base_before_closure(&base, peers)?;
     let mut builder = BlockBuilder::new(ledger, outbox);
     builder.push_step(RebuildStep::Begin(request.clone(), *operator))?;
+    let set_height = members::record_lost_sets(&mut builder, peers, &options.host_sets)?;
     other_losses::approve_missed_requests(
         &mut builder,
         (genesis, &base),
@@ -129,7 +163,7 @@ pub fn plan_readmission(
     }
     let known_height =
         peers.iter().map(|peer| peer.get_statement().known_height).max().unwrap_or(0);
-    builder.pad_to_height(known_height.max(request.base.size) + HEIGHT_MARGIN)?;
+    builder.pad_to_height(known_height.max(request.base.size).max(set_height) + HEIGHT_MARGIN)?;
     builder.push_step(RebuildStep::Complete(channel_batch_counts))?;
     Ok(builder.into_entries(last))
 }

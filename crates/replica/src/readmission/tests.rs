@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use zledger_consensus::Configuration;
 use zledger_state::MemoryOutbox;
 use zledger_types::encoding::Format;
 use zledger_types::service::{
@@ -79,7 +80,6 @@ impl Chain {
             heads: BackupHeads::default(),
             traffic: ChannelTraffic { first_height: 1, ..Default::default() },
         };
-        chain.administer(AdminAction::ActivateProtocolVersion(ProtocolVersion::LATEST));
         let (currency, amount) = ("JPY".parse().unwrap(), Amount::new(1000).unwrap());
         for account in [1, 2].map(|bank| create_account(region, bank)) {
             let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
@@ -152,12 +152,16 @@ struct Fixture {
 impl Fixture {
     /// `sg` has decided `payments`, and `fra` has applied none of the outcomes.
     fn new(payments: &[&Transfer]) -> Self {
+        Self::create_at_version(payments, ProtocolVersion::LATEST)
+    }
+
+    fn create_at_version(payments: &[&Transfer], version: ProtocolVersion) -> Self {
         let regions = [("sg", SG), ("fra", FRA)].map(|(name, id)| Region {
             name: name.into(),
             banks: Vec::new(),
             replica_keys: vec![(&create_key(id)).into()],
         });
-        let genesis = Arc::new(Genesis::new(regions.into()).unwrap());
+        let genesis = Arc::new(Genesis::with_protocol_version(regions.into(), version).unwrap());
         let [mut lost, mut peer] = [SG, FRA].map(|region| Chain::new(&genesis, region));
         payments.iter().for_each(|&payment| peer.submit(Request::Transfer(payment.clone())));
         lost.receive(&mut peer, Some(Stream::Holds));
@@ -234,6 +238,7 @@ impl Fixture {
             lost_writes: Vec::new(),
             time_ms: 2000,
             missed_requests: Vec::new(),
+            host_sets: Vec::new(),
         };
         let (Chain { ledger, outbox, heads, .. }, last) = (backup, Entry::default());
         Ok((
@@ -443,4 +448,48 @@ fn backup_with_another_outcome_than_the_peer_has_applied_is_refused() {
     fixture.peer.receive(&mut fixture.lost, Some(Stream::Outcomes));
     let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
     assert!(error.contains("disagree on the outcome of its hold 1"), "{error}");
+}
+
+/// The peer's head has the time 2000, and the hold the deadline 50000.
+#[test]
+fn client_clock_that_no_peer_confirms_is_refused() {
+    let payment = Transfer { deadline_ms: Some(50_000), ..create_payment(7, 1, 1) };
+    let mut fixture = Fixture::new(&[&payment]);
+    let backup = Chain::new(&fixture.genesis, SG);
+    let peers = [fixture.collect_evidence(&backup.ledger)];
+    let check = |peers: &[_], time_ms| require_confirmed_time(peers, [time_ms; 2]);
+    check(&peers, 55_000).unwrap();
+    assert!(check(&peers, 70_000).unwrap_err().to_string().contains("68000 ms ahead"));
+
+    fixture.peer.certify_head(130_000);
+    let peers = [fixture.collect_evidence(&backup.ledger)];
+    check(&peers, 130_000).unwrap();
+    assert!(check(&peers, 10_000).unwrap_err().to_string().contains("120000 ms behind"));
+}
+
+#[test]
+fn lost_member_set_is_recorded_from_version_5_and_refused_before() {
+    for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
+        let mut fixture = Fixture::create_at_version(&[&create_payment(1, 1, 1)], version);
+        let first = fixture.genesis.get_member_history().get_latest(SG).clone();
+        let set = MemberSet { number: 1, height: 5000, ..first };
+        let signatures = vec![fixture.lost.signer.sign(set.compute_hash())];
+        let record = Control::RecordMemberSet(Arc::new(EndorsedMemberSet { set, signatures }));
+        fixture
+            .peer
+            .execute(Block { commands: vec![Command::Control(record)], ..Block::default() });
+        let mut backup = Chain::new(&fixture.genesis, SG);
+        match fixture.plan_rebuild(&mut backup, Some(HoldVerdict::Deliver)) {
+            Ok((entries, _)) => {
+                let configuration = entries.iter().find_map(Configuration::from_entry);
+                assert_eq!((version, configuration.unwrap().number), (ProtocolVersion::V5, 1));
+                let membership = backup.ledger.get_view().membership;
+                assert_eq!(membership.get_signing_set(backup.ledger.height()).number, 1);
+            }
+            Err(error) => {
+                assert_eq!(version, ProtocolVersion::V4, "{error}");
+                assert!(error.to_string().contains("lacks member set 1"), "{error}");
+            }
+        }
+    }
 }

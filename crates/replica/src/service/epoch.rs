@@ -94,9 +94,9 @@ impl<P: Ports> Service<P> {
             })?,
             time_ms => time_ms,
         };
-        let executed_start = view.administration.readmissions.find_epoch_start(context.region());
-        let epoch_start = tail.map_or(executed_start, |tail| tail.epoch_start);
-        let chain = view.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
+        let latest = tail.as_ref().map_or(&*view, |tail| &tail.view);
+        let epoch_start = latest.administration.readmissions.find_epoch_start(context.region());
+        let chain = latest.membership.history.get_chain(context.region()).iter().map(|it| &it.set);
         Ok(ReplicaReport {
             address: (context.region(), context.replica()),
             log,
@@ -110,7 +110,7 @@ impl<P: Ports> Service<P> {
             recorded_sets,
             keys: context.keys.list_public_keys(),
             executed_height,
-            member_sets: chain.chain(&view.membership.pending).cloned().collect(),
+            member_sets: chain.chain(&latest.membership.pending).cloned().collect(),
             credentials: (&*view.administration).into(),
             has_history_alarm: context.get_history_alarm_kind().is_some(),
             has_partial_rebuild,

@@ -8,7 +8,8 @@ use futures_channel::oneshot;
 use zledger_consensus::LogSource;
 use zledger_state::{Ledger, MemoryOutbox, Outbox};
 use zledger_types::service::ServiceError;
-use zledger_types::{EpochStart, RegionId, Stream, TreeHead};
+use zledger_types::view::RegionView;
+use zledger_types::{RegionId, Stream, TreeHead};
 
 use super::Service;
 use crate::history::{History, decode_block};
@@ -20,8 +21,8 @@ const READ_BYTES: u64 = 4 << 20;
 pub(super) struct LogTail {
     /// The tree of the headers after each of them, by its size.
     pub trees: BTreeMap<u64, TreeHead>,
-    /// The region's last readmission after all of them.
-    pub epoch_start: Option<EpochStart>,
+    /// The state after all of them.
+    pub view: RegionView,
 }
 
 /// Reads the stored channel batches, and keeps new ones in memory.
@@ -76,8 +77,7 @@ impl<P: Ports> Service<P> {
                     trees.insert(entry.index, ledger.get_block_tree());
                 }
             }
-            let readmissions = &ledger.administration().readmissions;
-            Ok(LogTail { trees, epoch_start: readmissions.find_epoch_start(self.context.region()) })
+            Ok(LogTail { trees, view: ledger.get_view() })
         };
         self.ports.run_blocking(execute).map_err(|error| self.create_storage_error(error))
     }

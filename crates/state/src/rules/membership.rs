@@ -104,6 +104,17 @@ pub fn record_member_set(
     Some(())
 }
 
+/// Like [`record_member_set`], in a rebuild, whose lost blocks may have derived the region's next set.
+pub fn restore_member_set(
+    membership: &mut Membership,
+    endorsed: &Arc<EndorsedMemberSet>,
+) -> Option<()> {
+    match membership.pending {
+        Some(_) => record_member_set(membership, endorsed),
+        None => membership.history.insert(endorsed).ok()?.then_some(()),
+    }
+}
+
 fn add_learner(
     membership: &Membership,
     set: &mut MemberSet,

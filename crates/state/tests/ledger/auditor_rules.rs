@@ -113,7 +113,10 @@ impl Comparison {
         let (kind, is_accepted) = match &control {
             Control::RecordMemberSet(endorsed) => {
                 let kind = if endorsed.set.region == A { "OwnSet" } else { "ForeignSet" };
-                (kind.to_owned(), rules::accept_member_set(&mut self.membership, endorsed))
+                (
+                    kind.to_owned(),
+                    rules::accept_member_set(&mut self.membership, &self.settings, endorsed),
+                )
             }
             Control::Rebuild(step) => {
                 let rules = self.create_rules(&self.genesis);

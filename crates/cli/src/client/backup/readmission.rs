@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
@@ -9,8 +10,9 @@ use serde_json::{Value, json};
 use zledger_backup::{
     Archive, Progress, ReadmissionOptions, RequestOptions, prepare_readmission, request_readmission,
 };
+use zledger_config::{ListingRecord, read_json};
 use zledger_iso20022::SavedReport;
-use zledger_types::{HoldVerdict, LostWrite};
+use zledger_types::{EndorsedMemberSet, HoldVerdict, LostWrite};
 
 use super::{OperatorBackup, Options, Report, format_clearance, run_to_completion, warn_of_loss};
 
@@ -28,6 +30,9 @@ pub struct RequestArguments {
     /// The backup of a skipped region. The command fails if that region must be readmitted first
     #[arg(long = "other-backup", value_name = "DIRECTORY", requires = "skipped_regions")]
     other_backups: Vec<PathBuf>,
+    /// A host's listing-REGION-INDEX.json, whose changes of members and keys the rebuild repeats too
+    #[arg(long, value_name = "FILE")]
+    listing: Option<PathBuf>,
 }
 
 /// The arguments of `zledger backup readmit`.
@@ -50,6 +55,9 @@ pub struct Arguments {
     /// repeated, and the other writes are listed as lost
     #[arg(long, value_name = "PATH")]
     receipts: Vec<PathBuf>,
+    /// A host's listing-REGION-INDEX.json, whose changes of members and keys the rebuild repeats too
+    #[arg(long, value_name = "FILE")]
+    listing: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -62,7 +70,7 @@ enum Verdict {
 
 pub fn write_request(
     options: &Options,
-    RequestArguments { directory, attestation, skipped_regions, other_backups }: RequestArguments,
+    RequestArguments { directory, attestation, skipped_regions, other_backups, listing }: RequestArguments,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let OperatorBackup { session, genesis, archive, replicas, operator } =
@@ -75,7 +83,13 @@ pub fn write_request(
         &genesis,
         &session.client,
         &replicas,
-        RequestOptions { operator, attestation, skipped_regions, other_backups },
+        RequestOptions {
+            operator,
+            attestation,
+            skipped_regions,
+            host_sets: load_host_sets(listing)?,
+            other_backups,
+        },
         progress,
     ))?;
     if request.base_height < height {
@@ -113,6 +127,7 @@ pub fn write_rebuild(
         operator,
         skipped_regions: arguments.skipped_regions,
         decision: verdict.zip(arguments.justification),
+        host_sets: load_host_sets(arguments.listing)?,
         receipts,
     };
     let report = run_to_completion(prepare_readmission(
@@ -143,6 +158,12 @@ pub fn write_rebuild(
     );
     warn_of_loss(report.clearance.height);
     Ok((json!(report), text))
+}
+
+/// Returns the member sets in the listing record at `path`. The plan verifies them.
+fn load_host_sets(path: Option<PathBuf>) -> Result<Vec<Arc<EndorsedMemberSet>>> {
+    let record: Option<ListingRecord> = path.map(|path| read_json(&path)).transpose()?;
+    Ok(record.map_or(Vec::new(), |record| record.get_surviving_sets().to_vec()))
 }
 
 /// Returns the receipts in the file at `path`, or in all files below that directory. The plan

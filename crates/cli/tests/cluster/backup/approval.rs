@@ -107,18 +107,15 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     cluster.open_account("fra:1:1", 100).await;
     back_up(&cluster).await;
     assert_refusal(&cluster, REQUEST, "sg-0 is running").await;
-    cluster.run_json("admin rotate-key sg").await;
     cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.kill_replicas(&replicas).await;
 
-    assert_refusal(&cluster, REQUEST, "the backup lacks member set 1").await;
     assert_refusal(&cluster, READMIT, "the backup has no request").await;
     write_unchecked_request(&cluster).await;
     assert_refusal(&cluster, READMIT, "a majority of the other regions must approve").await;
     cluster.run_json(APPROVE).await;
     let readmit = format!("{READMIT} --indeterminate deliver --justification test");
-    assert_refusal(&cluster, &readmit, "the backup lacks member set 1").await;
     fs::write(cluster.get_directory().join("bad.json"), r#"{"receipt": "AAAA"}"#).unwrap();
     assert_refusal(&cluster, &format!("{readmit} --receipts bad.json"), "is malformed").await;
 

@@ -146,9 +146,7 @@ async fn region_is_readmitted_from_a_backup_that_precedes_the_readmission_of_ano
     }
     cluster.settle_transfer("fra:1:1", "sg:1:1", 8).await;
     assert_balances(&cluster, [115, 100, 85, 100]).await;
-    cluster.run_json("audit export --output history --timeout 90").await;
-    let report = cluster.run_json("audit replay history --trust-root trust-root.json").await;
-    assert_eq!(report["findings"], json!([]));
+    assert_audit_passes(&cluster).await;
 }
 
 #[tokio::test]
@@ -167,4 +165,67 @@ async fn backup_is_not_extended_after_a_rewrite_of_an_earlier_block() {
         assert_refusal(&cluster, &create, "keep this backup").await;
         cluster.run_json(&select_directory(VERIFY, directory)).await;
     }
+}
+
+async fn assert_audit_passes(cluster: &TestCluster) {
+    cluster.run_json("audit export --output history --timeout 90").await;
+    for command in [
+        "replay history --trust-root trust-root.json",
+        "watch --once --timeout 90 --state watch.json",
+    ] {
+        assert_eq!(cluster.run_json(&format!("audit {command}")).await["findings"], json!([]));
+    }
+}
+
+#[tokio::test]
+async fn rebuild_repeats_the_key_rotations_that_a_peer_or_a_host_has_recorded() {
+    let cluster = start_cluster(&["sg", "fra"]).await;
+    back_up(&cluster).await;
+    cluster.run_json("admin rotate-key sg").await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.run_json("admin rotate-key sg").await;
+    let replica = ReplicaName::new("sg", 0);
+    let listing = cluster.load_config(&replica).signing_key.with_file_name("listing-sg-0.json");
+    wait_for_value("the host has recorded both sets", async || {
+        let record: Value = zledger_config::read_json(&listing).ok()?;
+        record["member_sets"].get(1).map(drop)
+    })
+    .await;
+    lose_disks(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+
+    let option = format!("--listing {}", listing.display());
+    for command in [&format!("{REQUEST} {option}"), APPROVE, &format!("{READMIT} {option}")] {
+        cluster.run_json(command).await;
+    }
+    restore_region(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
+    cluster.run_json("admin rotate-key sg").await;
+    cluster.settle_transfer("fra:1:2", "sg:1:2", 1).await;
+    assert_balances(&cluster, [85, 101, 115, 99]).await;
+    assert_audit_passes(&cluster).await;
+    back_up(&cluster).await;
+    cluster.run_json(VERIFY).await;
+}
+
+#[tokio::test]
+async fn old_hosts_that_start_after_an_approval_refuse_writes() {
+    let cluster = start_cluster(&["sg", "fra", "va"]).await;
+    back_up(&cluster).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(APPROVE).await;
+    super::start_replicas(&cluster, &replicas).await;
+    super::accepted_rollback::wait_for_own_alarm(&cluster).await;
+    let transfer = "transfer send sg:1:1 sg:1:2 1 JPY";
+    assert_refusal(&cluster, transfer, "a lost alarm about its own history").await;
+
+    lose_disks(&cluster).await;
+    cluster.run_json(READMIT).await;
+    restore_region(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 5).await;
+    assert_balances(&cluster, [95, 100, 105, 100]).await;
+    assert_audit_passes(&cluster).await;
 }
