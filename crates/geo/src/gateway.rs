@@ -15,8 +15,9 @@ use zledger_types::{
 };
 
 use crate::closure::ChannelClosure;
-use crate::global::GlobalMember;
+use crate::global::{GlobalMember, LogState, RegionHistory};
 use crate::heads::{HeadAcceptance, HeadReceiver};
+use crate::lost_cancellations::LostCancellations;
 use crate::members::MemberExchange;
 use crate::message::{Content, Epoch, Message};
 use crate::output::Outputs;
@@ -43,9 +44,22 @@ pub struct GatewayConfig {
     pub seed: u64,
     /// The height of the first block after the region's last restore from a backup, or 0.
     pub restore_height: u64,
+    /// The last loss of blocks that a recovery of the region has accepted.
+    pub last_loss: Option<BlockLoss>,
+    /// The Unix time of the region's first block that has one.
+    pub creation_time_ms: u64,
     /// While a channel has at least this many unresolved holds, its outcomes are proposed with a
     /// [`ReleasePlan`](zledger_types::ReleasePlan).
     pub min_planned_backlog: u64,
+}
+
+/// The last block that a region has kept at a recovery which may have lost later ones.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockLoss {
+    /// The block's height.
+    pub base_height: u64,
+    /// Its Unix time.
+    pub base_time_ms: u64,
 }
 
 /// What the region's drain pacer needs to know.
@@ -101,13 +115,20 @@ impl<S: GatewayStore> Gateway<S> {
             disabled_detours,
             seed,
             restore_height,
+            last_loss,
+            creation_time_ms,
             min_planned_backlog,
         } = config;
+        let loss_height = last_loss.map_or(0, |loss| loss.base_height + 1);
         let region = signer.region;
         let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
         let peers = (genesis.region_ids().filter(|id| *id != region)).map(|id| {
-            (id, Peer::new((region, id), incarnation, (settings, min_planned_backlog), &view, now))
+            let mut peer =
+                Peer::new((region, id), incarnation, (settings, min_planned_backlog), &view, now);
+            peer.lost_cancellations = (last_loss.map(|it| LostCancellations::new(it.base_time_ms)))
+                .filter(|_| view.administration.protocol_version >= ProtocolVersion::V4);
+            (id, peer)
         });
         Ok(Self {
             region,
@@ -119,7 +140,7 @@ impl<S: GatewayStore> Gateway<S> {
             global: GlobalMember::new(
                 region,
                 incarnation,
-                restore_height,
+                RegionHistory { restore_height, loss_height, creation_time_ms },
                 store.clone(),
                 view.clone(),
             )?,
@@ -181,6 +202,7 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn handle_connected(&mut self, now: Now, region: RegionId, via: Option<RegionId>) {
         let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
+            peer.contact.record_contact(now);
             peer.open_session(now, via);
             self.heads.open_session(region, false);
             self.members.open_session(region);
@@ -210,6 +232,7 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
         let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region).filter(|peer| !peer.has_retired_session()) {
+            peer.contact.record_contact(now);
             peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
         }
     }
@@ -223,7 +246,8 @@ impl<S: GatewayStore> Gateway<S> {
         round_trip: Duration,
     ) {
         let time_ms = self.advance_clock(now).monotonic_ms();
-        if let Some(Peer { detour, link, .. }) = self.peers.get_mut(&region) {
+        if let Some(Peer { detour, link, contact, .. }) = self.peers.get_mut(&region) {
+            contact.record_contact(now);
             detour.handle_probe_reply(
                 time_ms,
                 via,
@@ -239,6 +263,9 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };
+        if !peer.has_retired_session() {
+            peer.contact.record_contact(now);
+        }
         match Message::decode(&payload) {
             Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
             Ok(Message::RollbackAdmission(admission)) => {
@@ -351,6 +378,7 @@ impl<S: GatewayStore> Gateway<S> {
                 && view.administration.is_detour_allowed(id, &self.disabled_detours)
                 && !heads.alarms.is_stopped(id)
                 && !heads.alarms.is_stopped(self.region);
+            peer.contact.record_head_height(now, heads.get_highest_height(id));
             peer.poll_detour(now, view, is_detour_allowed, outputs);
             peer.poll_commands(now, view, cut, store, heads, outputs)?;
             if heads.alarms.is_stopped(id) {
@@ -439,6 +467,15 @@ impl<S: GatewayStore> Gateway<S> {
         Some(rtt_ms.try_into().unwrap_or(u32::MAX))
     }
 
+    /// Returns whether this gateway has listened long enough to tell that `region` sends nothing, over
+    /// any path, and no other region reports a route to it.
+    pub fn is_silent(&self, now: Now, region: RegionId) -> bool {
+        self.peers.get(&region).is_some_and(|peer| {
+            peer.contact.is_silent(now, peer.link.get_settings().silence_timeout_ms)
+                && !self.router.is_reachable(region)
+        })
+    }
+
     /// Returns the detour of each link whose session takes one.
     pub fn list_detours(&self) -> BTreeMap<RegionId, DetourStatus> {
         let peers = self.peers.iter();
@@ -455,10 +492,13 @@ impl<S: GatewayStore> Gateway<S> {
         match content {
             _ if self.heads.alarms.is_stopped(from) => {}
             Content::Consensus(summary, message) => {
-                self.global.handle_message(from, summary, message, false);
+                self.global.handle_message(from, summary, message, LogState::Intact);
             }
             Content::ProvisionalPromise(summary, message) => {
-                self.global.handle_message(from, summary, message, true);
+                self.global.handle_message(from, summary, message, LogState::Unverified);
+            }
+            Content::PromiseAfterLoss(summary, message) => {
+                self.global.handle_message(from, summary, message, LogState::Truncated);
             }
             Content::Application(payload) => {
                 self.outputs.push(GatewayOutput::Routed { from, payload });

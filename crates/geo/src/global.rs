@@ -6,7 +6,8 @@
 //! acknowledge an entry.
 //!
 //! A region that is restored from a backup is the exception: it has forgotten votes and entries. It
-//! [abstains](GlobalMember::must_abstain) until the others have made up for that.
+//! [abstains](GlobalMember::find_log_state) until the others have made up for that. If a majority has
+//! lost blocks, the log [skips](number_skip) the numbers that it may have published.
 //!
 //! The global leader proposes its own newest head with the foreign heads recorded at that signing
 //! point. Heads already travel with their dependencies, so no region needs to report to it.
@@ -14,6 +15,7 @@
 mod catch_up;
 mod divergence;
 mod log;
+mod number_skip;
 mod stale_head;
 mod tick;
 mod time;
@@ -23,19 +25,23 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use zledger_consensus::{Config, Consensus, Entry, HardState, Message, Recovered, WriteBatch};
 use zledger_types::encoding::Format;
 use zledger_types::view::{GlobalState, RegionView};
 use zledger_types::{
-    CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, Now, PriorityClass, RegionId,
+    Checkpoint, CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, Now, PriorityClass,
+    ProtocolVersion, RegionId, get_unix_ms,
 };
 
 use self::catch_up::CatchUpPacer;
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
+use self::number_skip::{MAX_UNCOMMITTED_PLACEHOLDERS, NumberSkip, compute_skip_term};
 use self::stale_head::StaleHeadDetector;
 use self::tick::compute_tick_ms;
 use self::time::compute_checkpoint_time;
+pub(crate) use self::unanimity::LogState;
 use self::unanimity::UnanimityGate;
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
@@ -62,6 +68,17 @@ const MAX_ENTRIES_PER_POLL: usize = 8;
 const MAX_FILL_COUNT: u64 = 16;
 /// A base is at most this far above the checkpoints of every known head.
 const MAX_BASE_DISTANCE: u64 = 1024;
+/// A region's newest head is at most this old, unless its replica's clock is wrong.
+const MAX_HEAD_AGE_MS: u64 = 60_000;
+
+/// What a member knows of its region's past. See [`GatewayConfig`](crate::GatewayConfig).
+#[derive(Clone, Copy)]
+pub(crate) struct RegionHistory {
+    pub restore_height: u64,
+    /// The first height after the last loss that a recovery has accepted, or 0.
+    pub loss_height: u64,
+    pub creation_time_ms: u64,
+}
 
 /// The reason why a message's entries cannot be stored.
 #[derive(PartialEq, Eq)]
@@ -76,10 +93,14 @@ enum Refusal {
 pub(crate) struct GlobalMember<S: GatewayStore> {
     region: RegionId,
     seed: u64,
-    /// See [`GatewayConfig::restore_height`](crate::GatewayConfig::restore_height).
-    restore_height: u64,
-    /// The result of [`Self::must_abstain`] at the last poll.
-    is_abstaining: bool,
+    history: RegionHistory,
+    /// The result of [`Self::find_log_state`] at the last poll.
+    log_state: LogState,
+    number_skip: Option<NumberSkip>,
+    /// Whether a promise was withheld for lack of `number_skip`.
+    needs_number_skip: bool,
+    /// The number of the last write that was proposed.
+    issued_write_count: u64,
     consensus: Consensus<GlobalLog<S>>,
     log: GlobalLog<S>,
     /// The view's `write_count` before this member's first write.
@@ -90,7 +111,7 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     pending_base: Option<GlobalBase>,
     unanimity: UnanimityGate,
     /// The arguments of [`Self::handle_message`].
-    inbox: VecDeque<(RegionId, LogSummary, Message, bool)>,
+    inbox: VecDeque<(RegionId, LogSummary, Message, LogState)>,
     /// Whether each region was reachable at the last poll.
     reachability: Vec<bool>,
     catch_up: CatchUpPacer,
@@ -103,9 +124,20 @@ impl<S: GatewayStore> GlobalMember<S> {
     pub fn new(
         region: RegionId,
         seed: u64,
-        restore_height: u64,
+        history: RegionHistory,
         store: S,
         view: Arc<RegionView>,
+    ) -> io::Result<Self> {
+        Self::start((region, seed, history), store, view, None)
+    }
+
+    /// With `number_skip`, the member starts in its term, and ignores the uncommitted entries. Its
+    /// next write replaces them.
+    fn start(
+        (region, seed, history): (RegionId, u64, RegionHistory),
+        store: S,
+        view: Arc<RegionView>,
+        number_skip: Option<NumberSkip>,
     ) -> io::Result<Self> {
         let config = Config {
             member: region.0,
@@ -123,12 +155,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         let commit_index = view.global.get_checkpoint_number();
         let recovered = Recovered {
             hard_state: HardState {
-                term,
-                vote: vote.map(|region| region.0),
+                term: number_skip.map_or(term, |skip| skip.term),
+                vote: vote.filter(|_| number_skip.is_none()).map(|region| region.0),
                 commit_index,
                 configuration_index: 0,
             },
-            last_index: commit_index + uncommitted.len() as u64,
+            last_index: number_skip
+                .map_or(commit_index + uncommitted.len() as u64, |it| it.last_index),
             applied_index: commit_index,
         };
         let reachability = vec![false; view.peers.len()];
@@ -136,8 +169,11 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(Self {
             region,
             seed,
-            restore_height,
-            is_abstaining: false,
+            history,
+            log_state: LogState::Intact,
+            number_skip,
+            needs_number_skip: false,
+            issued_write_count: 0,
             consensus: Consensus::new(config, recovered, log.clone())?,
             log,
             initial_write_count: write_count,
@@ -166,10 +202,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         from: RegionId,
         summary: LogSummary,
         message: Message,
-        is_provisional: bool,
+        sender_state: LogState,
     ) {
         if self.inbox.len() < MAX_INBOX_LENGTH {
-            self.inbox.push_back((from, summary, message, is_provisional));
+            self.inbox.push_back((from, summary, message, sender_state));
         }
     }
 
@@ -193,9 +229,19 @@ impl<S: GatewayStore> GlobalMember<S> {
         router: &Router,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let must_abstain = self.must_abstain();
-        if std::mem::replace(&mut self.is_abstaining, must_abstain) != must_abstain {
-            tracing::info!(must_abstain, "the restored region's part in the global vote changed");
+        if self.needs_number_skip {
+            self.start_number_skip(now, cut)?;
+        }
+        // The only region is a majority, and has no promise to withhold.
+        if self.reachability.len() == 1
+            && self.number_skip.is_none()
+            && self.find_log_state() == LogState::Truncated
+        {
+            return self.start_number_skip(now, cut);
+        }
+        let log_state = self.find_log_state();
+        if std::mem::replace(&mut self.log_state, log_state) != log_state {
+            tracing::info!(?log_state, "the restored region's part in the global vote changed");
         }
         self.process_inbox(cut, heads, outputs)?;
         if let Some(base) = self.pending_base {
@@ -217,14 +263,48 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(())
     }
 
-    /// Returns whether this region counts only in a [unanimous](unanimity) quorum.
+    /// Unless its log is intact, this region abstains: it counts only in a [unanimous](unanimity) quorum.
     ///
     /// That lasts from a restore until a checkpoint has a head from after it. A majority of the
     /// others stored that entry, later than all that this region forgot. So its log again has every
     /// entry that it acknowledged, and a candidate with a forgotten vote can no longer win.
-    fn must_abstain(&self) -> bool {
+    fn find_log_state(&self) -> LogState {
+        let height = self.log.get_view().get_checkpointed_head().map_or(0, |head| head.height());
+        if height < self.history.loss_height {
+            LogState::Truncated
+        } else if height < self.history.restore_height {
+            LogState::Unverified
+        } else {
+            LogState::Intact
+        }
+    }
+
+    /// Restarts the member for a [`NumberSkip`]. It does nothing until its region has
+    /// a head and has committed all that the member has proposed.
+    fn start_number_skip(&mut self, now: Now, cut: &Cut) -> io::Result<()> {
         let view = self.log.get_view();
-        view.get_checkpointed_head().map_or(0, |head| head.height()) < self.restore_height
+        let last_index = view.global.get_checkpoint_number();
+        let is_stored = self.pending_base.is_none()
+            && self.commit_index == last_index
+            && view.global.write_count - self.initial_write_count == self.issued_write_count;
+        let Some(head) = cut.get_head(self.region).filter(|_| is_stored) else { return Ok(()) };
+        let unix_ms = get_unix_ms(head.time_ms);
+        let times_ms =
+            (self.history.creation_time_ms, now.unix_ms.clamp(unix_ms, unix_ms + MAX_HEAD_AGE_MS));
+        let store = self.log.store.clone();
+        let term = compute_skip_term(view.global.latest_checkpoint.as_deref(), times_ms, &store)?
+            .max(self.consensus.get_status().term.max(view.global.term) + 1);
+        tracing::warn!(
+            first_number = last_index + 1,
+            last_number = Checkpoint::get_skipped_number(term),
+            "a majority of the regions has lost blocks; skipping the checkpoint numbers that it may \
+             have published"
+        );
+        let number_skip = Some(NumberSkip { term, last_index, leader_term: None });
+        // Replies to the earlier member must not count for this one.
+        let seed = self.seed.wrapping_add(term);
+        *self = Self::start((self.region, seed, self.history), store, view, number_skip)?;
+        Ok(())
     }
 
     /// An abstaining region withholds every promise, because consensus would add its own to it.
@@ -232,22 +312,37 @@ impl<S: GatewayStore> GlobalMember<S> {
         &mut self,
         from: RegionId,
         message: Message,
-        is_provisional: bool,
+        sender_state: LogState,
         heads: &HeadReceiver,
     ) {
-        let is_withheld = is_provisional || self.is_abstaining;
-        self.unanimity.record_message(from, &message, is_provisional, is_withheld);
-        let (has_promise, commit_index) =
-            (message.get_promise().is_some(), self.consensus.get_status().commit_index);
+        let view = self.log.get_view();
+        // Before protocol version 5, only a readmission shows another region's loss.
+        let checkpointed_head =
+            view.global.latest_checkpoint.as_ref().and_then(|it| it.cut.get_head(from));
+        let is_readmitted = checkpointed_head.map_or(0, |head| head.get_epoch())
+            < view.administration.readmissions.get_epoch(from);
+        let sender_state = match sender_state {
+            LogState::Unverified if is_readmitted => LogState::Truncated,
+            state => state,
+        };
+        let is_withheld = [sender_state, self.log_state] != [LogState::Intact; 2];
+        self.unanimity.record_message(from, &message, sender_state, is_withheld);
+        let (has_promise, status) = (message.get_promise().is_some(), self.consensus.get_status());
         let message =
-            if is_withheld { message.remove_promise(commit_index) } else { Some(message) };
+            if is_withheld { message.remove_promise(status.commit_index) } else { Some(message) };
         message.into_iter().for_each(|message| self.consensus.handle_message(from.0, message));
-        if has_promise {
-            let is_stopped = |region| heads.alarms.is_stopped(region);
-            let view = self.log.get_view();
-            for (region, message) in
-                self.unanimity.release_messages(&view, self.is_abstaining, is_stopped)
-            {
+        let is_stopped = |region| heads.alarms.is_stopped(region);
+        if has_promise
+            && let Some(common) =
+                self.unanimity.find_unanimous_promise(&view, self.log_state, is_stopped)
+        {
+            let admit =
+                |skip: &mut NumberSkip| skip.admit_promise(common.promise, status.last_index);
+            if common.is_majority_lost && !self.number_skip.as_mut().is_some_and(admit) {
+                self.needs_number_skip |= status.leader.is_none() || status.is_leader;
+                return;
+            }
+            for (region, message) in self.unanimity.release_messages(common.promise) {
                 self.consensus.handle_message(region.0, message);
             }
         }
@@ -262,7 +357,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         let mut entry_count = 0;
         while entry_count < MAX_ENTRIES_PER_POLL
             && self.pending_base.is_none()
-            && let Some((from, summary, message, is_provisional)) = self.inbox.pop_front()
+            && let Some((from, summary, message, sender_state)) = self.inbox.pop_front()
         {
             entry_count += message.get_entries().len();
             let admission = self.admit_entries(message.get_entries(), heads);
@@ -272,7 +367,7 @@ impl<S: GatewayStore> GlobalMember<S> {
                 let (view, term) = (self.log.get_view(), self.consensus.get_status().term);
                 match summary.compare_log(&view.global, term, &self.log.store)? {
                     Relation::Compatible if admission.is_ok() => {
-                        self.deliver_message(from, message, is_provisional, heads);
+                        self.deliver_message(from, message, sender_state, heads);
                     }
                     Relation::Outdated => {}
                     // Without an alarm, the sender may be the faulty region itself.
@@ -304,13 +399,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         let view = self.log.get_view();
         let number = view.global.get_checkpoint_number();
         if number >= base.number {
-            *self = Self::new(
-                self.region,
-                self.seed,
-                self.restore_height,
-                self.log.store.clone(),
-                view,
-            )?;
+            *self = Self::new(self.region, self.seed, self.history, self.log.store.clone(), view)?;
         } else if number >= self.commit_index {
             let (term, count) = (base.term, MAX_FILL_COUNT.min(base.number - number));
             let entries = vec![GlobalEntry { term, proposal: None }; count as usize];
@@ -365,6 +454,12 @@ impl<S: GatewayStore> GlobalMember<S> {
 
     fn propose_checkpoint(&mut self, now: Now, cut: &Cut) {
         let status = self.consensus.get_status();
+        let skipped_number = Checkpoint::get_skipped_number(status.term);
+        if status.is_leader && status.last_index < skipped_number {
+            let end_index = skipped_number.min(status.commit_index + MAX_UNCOMMITTED_PLACEHOLDERS);
+            (status.last_index..end_index).for_each(|_| _ = self.consensus.propose(Bytes::new()));
+            return;
+        }
         let is_due = status.is_leader
             && now.monotonic_ms() >= self.next_proposal_ms
             && status.durable_index == status.last_index
@@ -446,13 +541,19 @@ impl<S: GatewayStore> GlobalMember<S> {
                 message.get_entries().iter().filter(|it| it.index <= status.commit_index);
             committed.for_each(|entry| self.catch_up.record_sent(entry.payload.len()));
             let summary = LogSummary::new(&self.log.get_view().global, &status);
-            let content = match self.is_abstaining && message.get_promise().is_some() {
-                true => Content::ProvisionalPromise(summary, message),
-                false => Content::Consensus(summary, message),
+            let version = self.log.get_view().administration.protocol_version;
+            let content = match self.log_state {
+                _ if message.get_promise().is_none() => Content::Consensus(summary, message),
+                LogState::Intact => Content::Consensus(summary, message),
+                LogState::Truncated if version >= ProtocolVersion::V5 => {
+                    Content::PromiseAfterLoss(summary, message)
+                }
+                _ => Content::ProvisionalPromise(summary, message),
             };
             router.send(RegionId(member), PriorityClass::Control, content, outputs);
         }
         if let Some(batch) = output.write {
+            self.issued_write_count = batch.number;
             outputs.propose_control(convert_write(&batch));
         }
         Ok(has_output)

@@ -28,6 +28,7 @@
 mod amounts;
 mod arrivals;
 mod closure;
+mod contact;
 mod detour;
 mod expiry;
 mod flush;
@@ -36,6 +37,7 @@ mod global;
 mod heads;
 mod lag;
 mod link;
+mod lost_cancellations;
 mod members;
 mod message;
 mod narrow_link;
@@ -49,6 +51,6 @@ mod store;
 mod stream;
 mod throttle;
 
-pub use gateway::{DrainDemand, Gateway, GatewayConfig, MAX_ROUTED_BYTES};
+pub use gateway::{BlockLoss, DrainDemand, Gateway, GatewayConfig, MAX_ROUTED_BYTES};
 pub use output::GatewayOutput;
 pub use store::GatewayStore;

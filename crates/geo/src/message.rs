@@ -232,6 +232,8 @@ pub(crate) enum Content {
     Application(Bytes),
     /// A restored region's vote or acknowledgement, which counts only in a unanimous quorum.
     ProvisionalPromise(LogSummary, zledger_consensus::Message),
+    /// Like `ProvisionalPromise`, from a region that has accepted a loss of blocks.
+    PromiseAfterLoss(LogSummary, zledger_consensus::Message),
 }
 
 impl Content {
@@ -253,6 +255,7 @@ impl Content {
             ),
             Self::Application(_) => ProtocolVersion::V1,
             Self::ProvisionalPromise(..) => ProtocolVersion::V2,
+            Self::PromiseAfterLoss(..) => ProtocolVersion::V5,
         }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zledger_types::encoding::Format;
 use zledger_types::service::DetourPolicy;
-use zledger_types::{Command, Control, PriorityClass, RegionId};
+use zledger_types::{Command, Control, NumberedHold, PriorityClass, RegionId};
 
 use crate::message::Message;
 
@@ -27,6 +27,8 @@ pub enum GatewayOutput {
     /// Drops the proposed deliveries from the region that are in no block yet. They are of its lost
     /// epoch, and a head of the next one could overtake and cover them.
     DiscardDeliveries(RegionId),
+    /// Submits the cancellation of each hold. It is repeated if it has no effect.
+    CancelHolds(Vec<NumberedHold>),
 }
 
 /// The effects since the last poll.

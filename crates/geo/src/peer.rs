@@ -8,17 +8,19 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, ProtocolVersion, RegionId,
-    Stream, get_unix_ms,
+    CertifiedHead, Control, Cut, LinkSettings, LinkState, Now, PriorityClass, ProtocolVersion,
+    RegionId, Stream, get_unix_ms,
 };
 
 use crate::arrivals::ArrivalCounter;
+use crate::contact::ContactTracker;
 use crate::detour::DetourMonitor;
 use crate::expiry::Expirer;
 use crate::flush::FlushExtent;
 use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
 use crate::lag::LagDetector;
 use crate::link::LinkMonitor;
+use crate::lost_cancellations::LostCancellations;
 use crate::message::{Advertisement, ChannelBatchRange, Epoch, Message, Report, Status};
 use crate::narrow_link::NarrowLinkMonitor;
 use crate::output::Outputs;
@@ -73,6 +75,11 @@ pub(crate) struct Peer {
     throttle: DrainThrottle,
     flush_extent: FlushExtent,
     expirer: Expirer,
+    /// Present until no unsent hold is left from before the region's last loss of blocks.
+    pub lost_cancellations: Option<LostCancellations>,
+    /// The last state of the link that was committed or proposed.
+    proposed_link: LinkState,
+    pub contact: ContactTracker,
     is_confirmation_proposed: bool,
     session: Option<Session>,
 }
@@ -137,6 +144,9 @@ impl Peer {
             ),
             flush_extent: FlushExtent::default(),
             expirer: Expirer::default(),
+            lost_cancellations: None,
+            proposed_link: state,
+            contact: ContactTracker::new(now),
             is_confirmation_proposed: false,
             session: None,
         }
@@ -299,14 +309,26 @@ impl Peer {
         let time_ms = own_head.map_or(0, |head| get_unix_ms(head.time_ms)).max(now.unix_ms);
         let drain_limit = view.administration.get_drain_limit(self.id, time_ms);
         let (region_view, view) = (view, &view.peers[self.id.index()]);
-        if let Some(state) = self.link.poll_state(now, view) {
+        let cancellations = &region_view.channels[self.id.index()].cancellations;
+        // The leader's first head follows the epoch's first block.
+        if let Some(refunds) = self.lost_cancellations.as_mut().filter(|_| own_head.is_some())
+            && refunds.poll_cancellations(now, self.id, cancellations, store, outputs)?
+        {
+            self.lost_cancellations = None;
+        }
+        let changed_state = self.link.poll_state(now, view);
+        let state = match self.lost_cancellations {
+            Some(_) => changed_state.map(|it| it.with_send_limit(cancellations.sendable_count)),
+            None => Some(self.link.state()),
+        };
+        if let Some(state) = state.filter(|state| *state != self.proposed_link) {
+            self.proposed_link = state;
             tracing::info!(peer = %self.id, ?state, "link state changed");
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
         // The state machine ignores an outcome of a hold that is not in the tree.
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
-        let cancellations = &region_view.channels[self.id.index()].cancellations;
         let sendable_count = sealed_count.min(cancellations.sendable_count);
         self.outcomes.poll_deliveries(now, region_view, sendable_count, store, heads, outputs)?;
         // The next signing points add the holds of a link that sends to the tree, and the peer

@@ -20,17 +20,23 @@ use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::service::DetourStatus;
 use zledger_types::view::RegionView;
-use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
+use zledger_types::{
+    Cut, Head, Now, NumberedHold, PriorityClass, ProtocolVersion, RegionId, Request,
+    split_into_batches,
+};
 
 use self::debit_query::DebitQuery;
 use self::head_schedule::HeadSchedule;
 use self::packer::{Packer, PackingOptions, Proposal};
 use self::store::HistoryStore;
+use crate::ConsensusInput;
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
+use crate::consensus_actor::Submission;
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::context::Context;
+use crate::epoch::find_last_loss;
 use crate::history_loader::HistoryLoader;
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
@@ -159,6 +165,9 @@ impl GatewayActor {
                 let restore_height = find_restore_height(&self.context.history, leadership, &view)?;
                 let config = GatewayConfig {
                     restore_height,
+                    last_loss: find_last_loss(&self.context, 0)?,
+                    creation_time_ms: (self.context.cluster_id.find_creation_time())
+                        .map_or(ports.now().unix_ms, zledger_types::get_unix_ms),
                     min_planned_backlog: self.context.settings.min_planned_backlog,
                     genesis: self.context.genesis.clone(),
                     signer: self.context.signer.clone(),
@@ -288,6 +297,16 @@ impl GatewayActor {
     }
 }
 
+fn submit_cancellations(context: &Context, holds: Vec<NumberedHold>, ports: &impl Ports) {
+    tracing::warn!(count = holds.len(), "refunding holds that the lost blocks may have cancelled");
+    let requests = Vec::from_iter(holds.into_iter().map(|hold| Request::Cancel(hold.into())));
+    let deadline_us = ports.now().monotonic_us + context.settings.get_request_timeout_us();
+    for batch in split_into_batches(&requests) {
+        let submission = Submission::new(context.history.get_height(), batch.to_vec());
+        ports.send(ConsensusInput::Submit { submission, deadline_us, reply: oneshot::channel().0 });
+    }
+}
+
 fn deliver_routed(context: &Context, from: RegionId, payload: &[u8], ports: &impl Ports) {
     match RoutedMessage::decode(payload) {
         Ok(RoutedMessage::Clock(message)) => {
@@ -382,7 +401,11 @@ impl Actor for GatewayActor {
         } else {
             HeadVerdict::Pending
         };
+        let regions = self.context.genesis.region_ids();
+        let silent_regions =
+            regions.filter(|&it| gateway.is_silent(now, it)).map(|it| it.0).collect();
         self.context.gateway.update(|status| {
+            status.silent_regions = Some((leadership, silent_regions));
             status.head_verdict = Some((leadership, verdict));
             status.drain_demand = Some((leadership, gateway.get_drain_demand()));
         });
@@ -396,6 +419,9 @@ impl Actor for GatewayActor {
                 }
                 GatewayOutput::DiscardDeliveries(region) => {
                     proposals.push(Proposal::DiscardDeliveries(region))
+                }
+                GatewayOutput::CancelHolds(holds) => {
+                    submit_cancellations(&self.context, holds, ports)
                 }
                 GatewayOutput::SetDetour(region, policy) => {
                     ports.send(WanCommand::SetDetour(region, policy))

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zledger_consensus::Status;
+use zledger_consensus::{MemberMask, Status};
 use zledger_geo::DrainDemand;
 use zledger_types::service::DetourStatus;
 use zledger_types::{Cut, Head, RegionId};
@@ -95,6 +95,8 @@ pub(crate) struct GatewayStatus {
     pub head_verdict: Option<(Leadership, HeadVerdict)>,
     /// The gateway's input to the pacer in a leadership.
     pub drain_demand: Option<(Leadership, DrainDemand)>,
+    /// The regions that the gateway of a leadership finds [silent](zledger_geo::Gateway::is_silent).
+    pub silent_regions: Option<(Leadership, MemberMask)>,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Arc<[Option<u32>]>,
     /// The leader's detours, by the region at their other end.

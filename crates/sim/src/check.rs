@@ -121,6 +121,8 @@ pub(crate) struct Checker {
     channels: Vec<Vec<Channel>>,
     /// Each checkpoint with the root of the global tree that ends at it.
     checkpoints: Vec<(Checkpoint, Hash)>,
+    /// The root of each checkpoint that only lost regions had, by number.
+    lost_roots: BTreeMap<u64, Hash>,
     /// The submitted requests that were not answered with "nothing was changed".
     attempts: BTreeMap<RequestKey, Vec<Request>>,
     /// By region, see [`Invocation::remote_checkpoint`].
@@ -147,6 +149,7 @@ impl Checker {
                 .map(|region| Membership::new(&genesis, region))
                 .collect(),
             checkpoints: Vec::new(),
+            lost_roots: BTreeMap::new(),
             attempts: BTreeMap::new(),
             remote_checkpoints: vec![0; region_count],
             lost_histories: Vec::new(),

@@ -210,18 +210,6 @@ impl World {
             }
             return Readmission::Running(loss);
         }
-        // An earlier loss may have left this region with the only copy of a checkpoint. The model
-        // drops checkpoints only if two of three regions are lost together.
-        let mut lost_regions = vec![region];
-        lost_regions.extend(loss.other_backup.as_ref().map(|other| other.region));
-        if !self.checker.has_copy_of_checkpoints(&lost_regions, loss.backup.as_ref())
-            && (lost_regions.len(), self.scenario.region_count) != (2, 3)
-        {
-            return Readmission::Running(loss);
-        }
-        // A declaration gives up the checkpoints that only the backup has.
-        let can_declare =
-            self.declares_losses() && self.checker.has_copy_of_checkpoints(&lost_regions, None);
         tracing::info!(%region, is_draining, "a region loses every disk");
         self.coverage.count_if(is_draining, Counter::RegionLostInDrain);
         self.erase_disks(region);
@@ -232,12 +220,12 @@ impl World {
         if self.has_rollbacks() {
             return Readmission::RolledBack(Box::new(self.restore_with_rollback(backup)));
         }
-        if can_declare && self.random.draw_bool(0.3) {
+        if self.declares_losses() && self.random.draw_bool(0.3) {
             return Readmission::Declared(Box::new(self.declare_loss(backup)));
         }
         loss.other_backup.iter().for_each(|other| self.erase_disks(other.region));
         let lost = self.request_readmission(backup, loss.other_backup);
-        Readmission::Lost(Box::new(LostRegion { is_abandoned: can_declare, ..lost }))
+        Readmission::Lost(Box::new(LostRegion { is_abandoned: self.declares_losses(), ..lost }))
     }
 
     /// Returns whether a link from or to `region` is reconciling a backlog.

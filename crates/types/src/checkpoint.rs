@@ -329,6 +329,20 @@ impl Format for Checkpoint {
 }
 
 impl Checkpoint {
+    /// The bits of a global term from this one up are the highest checkpoint number that it skips.
+    pub const SKIPPED_NUMBER_SHIFT: u32 = 24;
+
+    /// Returns the highest number at which an entry of `term` becomes a placeholder, or 0.
+    pub fn get_skipped_number(term: u64) -> u64 {
+        term >> Self::SKIPPED_NUMBER_SHIFT
+    }
+
+    /// Returns whether this only fills a number that lost regions may have published with another
+    /// root. It is a leaf of the global tree, but no region serves it as a checkpoint.
+    pub fn is_placeholder(&self) -> bool {
+        self.number <= Self::get_skipped_number(self.term)
+    }
+
     /// Derives the checkpoint that `entry` becomes after `previous`. An entry that proposes a
     /// checkpoint's own time and cut gives that checkpoint again, so checkpoints can stand in for
     /// the entries that they came from.

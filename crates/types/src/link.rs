@@ -38,6 +38,18 @@ impl LinkState {
     /// its backlog. The other bits are the number of those holds. It needs protocol version 4.
     pub const WINDOW_FLAG: u64 = 1 << 63;
 
+    /// Returns this state with the send limit `hold_count`. It needs protocol version 4.
+    pub fn with_send_limit(self, hold_count: u64) -> Self {
+        match self.mode {
+            LinkMode::Autonomous => Self { target_count: hold_count, ..self },
+            LinkMode::Connected | LinkMode::Reconciling => Self {
+                mode: LinkMode::Reconciling,
+                target_count: Self::WINDOW_FLAG | hold_count,
+                ..self
+            },
+        }
+    }
+
     /// Returns whether `target_count` is a send limit with [`Self::WINDOW_FLAG`].
     pub fn has_window(&self) -> bool {
         (Self::WINDOW_FLAG..Self::CONTINUOUS_FLUSH).contains(&self.target_count)

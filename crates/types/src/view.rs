@@ -325,6 +325,10 @@ pub struct CancellationView {
     pub has_deadlines: bool,
     /// The holds of the open channel batch that are not cancelled, and whose deadline has passed.
     pub overdue_holds: Vec<NumberedHold>,
+    /// The open channel batch, but only while the link's send limit equals `sendable_count`, as it
+    /// does after a loss of blocks. A copy for every view would slow execution down.
+    #[serde(skip)]
+    pub withheld_batch: Option<crate::HoldBatch>,
     /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
     pub time_ms: u64,
 }

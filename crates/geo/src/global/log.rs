@@ -73,7 +73,16 @@ impl<S: GatewayStore> GlobalLog<S> {
     fn read_entry(&self, index: u64) -> io::Result<GlobalEntry> {
         let view = self.get_view();
         let Some(offset) = index.checked_sub(view.global.get_checkpoint_number() + 1) else {
-            let Checkpoint { term, time_ms, cut, .. } = self.store.read_checkpoint(index)?;
+            let checkpoint = self.store.read_checkpoint(index)?;
+            let is_placeholder = checkpoint.is_placeholder();
+            let Checkpoint { term, time_ms, cut, .. } = checkpoint;
+            // A long run of them would otherwise cost a lagging region a verification each.
+            if is_placeholder && index > 1 && self.store.prepare_checkpoint(index - 1) {
+                let previous = self.store.read_checkpoint(index - 1)?;
+                if (previous.time_ms, &previous.cut) == (time_ms, &cut) {
+                    return Ok(GlobalEntry { term, proposal: None });
+                }
+            }
             let proposal =
                 self.select_mergeable(cut).map(|cut| CheckpointProposal { time_ms, cut });
             return Ok(GlobalEntry { term, proposal });

@@ -161,6 +161,11 @@ impl Cluster {
                         let path = (index, to.index());
                         self.network.send(path, payload, self.time_ms, &mut self.random);
                     }
+                    GatewayOutput::CancelHolds(holds) => {
+                        let requests =
+                            holds.into_iter().map(|it| zledger_types::Request::Cancel(it.into()));
+                        self.regions[index].pending.requests.extend(requests);
+                    }
                     GatewayOutput::Routed { from, payload } => {
                         self.routed.push((from.index(), index, payload));
                     }

@@ -5,6 +5,7 @@ mod channels;
 mod checkpoints;
 mod closure;
 mod harness;
+mod losses;
 mod members;
 mod release_plans;
 mod restore;

@@ -140,7 +140,7 @@ fn stop_region(cluster: &mut Cluster, stopped: usize) {
     }
 }
 
-fn declare_loss(cluster: &mut Cluster, lost: usize) {
+pub fn declare_loss(cluster: &mut Cluster, lost: usize) {
     for region in (0..cluster.regions.len()).filter(|&region| region != lost) {
         let justification = "case 7".into();
         let action = AdminAction::DeclareLoss { region: RegionId(lost as u8), justification };
@@ -149,7 +149,7 @@ fn declare_loss(cluster: &mut Cluster, lost: usize) {
 }
 
 /// Restarts the first `count` regions as restored ones, without a loss of blocks.
-fn mark_as_restored(cluster: &mut Cluster, count: usize) {
+pub fn mark_as_restored(cluster: &mut Cluster, count: usize) {
     let now = cluster.get_now();
     for (index, region) in cluster.regions.iter_mut().enumerate().take(count) {
         region.config.restore_height = region.view.height + 1;

@@ -121,7 +121,8 @@ impl Coordinator {
     }
 
     fn update_target(&mut self, now_ms: u64, view: &RegionView) {
-        let Some(latest) = &view.global.latest_checkpoint else { return };
+        let latest = view.global.latest_checkpoint.as_ref().filter(|it| !it.is_placeholder());
+        let Some(latest) = latest else { return };
         let is_due = self.target.as_ref().is_none_or(|target| {
             let is_readable = view.readable_checkpoint >= target.number;
             let interval_ms = if is_readable { MIN_TARGET_INTERVAL_MS } else { TARGET_TIMEOUT_MS };

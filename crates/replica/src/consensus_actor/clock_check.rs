@@ -3,11 +3,13 @@
 use futures_channel::oneshot;
 use zledger_types::{AdminAction, CLOCK_TOLERANCE_MS, Now, RegionId, Request};
 
+use super::SubmitError;
 use super::batcher::{Origin, is_dated_by_approvals};
 use super::clock::ClockMessage;
 use super::delivery::{Delivery, DeliveryKind};
 use super::{ConsensusActor, ConsensusActorMessage, Leadership, Submission};
 use crate::Ports;
+use crate::service::find_lost_region;
 
 /// An item of the consensus actor's [`ProbeQueue`](super::clock::ProbeQueue).
 pub(super) enum ClockWaiter {
@@ -37,6 +39,15 @@ impl ConsensusActor {
         else {
             return;
         };
+        if let Some(region) = find_lost_region(&self.context, &submission.requests)
+            && !(self.context.gateway.get().silent_regions)
+                .is_some_and(|it| it.0 == *leadership && it.1.contains(region.0))
+        {
+            if batcher.record_origin(origin) {
+                self.send_response((origin, Err(SubmitError::RegionNotSilent(region))), ports);
+            }
+            return;
+        }
         let depends_on_time = submission.requests.iter().any(|request| match request {
             Request::Transfer(it) => {
                 it.deadline_ms.is_some() && it.credit_account.region() == self.context.region()

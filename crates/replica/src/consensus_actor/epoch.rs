@@ -10,7 +10,7 @@ use zledger_merkle::compute_tree_head;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminAction, Block, Command, Control, DiskAttestation, DiskStatement, ProtocolVersion,
-    QuarantineKind, Request, TreeHead,
+    QuarantineKind, RegionId, Request, TreeHead,
 };
 
 use super::{ConsensusActor, ConsensusActorMessage};
@@ -177,6 +177,20 @@ impl ConsensusActor {
     fn build_first_block(&self, record: &EpochRecord, block_tree: TreeHead) -> Block {
         let view = self.context.history.get_view();
         let mut commands = self.list_fence_commands();
+        // The gateway lifts these limits once it has refunded what the lost blocks may have cancelled.
+        if record.start.may_lack_commits
+            && view.administration.protocol_version >= ProtocolVersion::V4
+        {
+            for (peer, (link, channel)) in
+                (0..).map(RegionId).zip(view.peers.iter().zip(&view.channels))
+            {
+                let sendable_count = channel.cancellations.sendable_count;
+                if sendable_count < link.sent_count {
+                    let state = link.link.with_send_limit(sendable_count);
+                    commands.push(Command::Control(Control::SetLinkState(peer, state)));
+                }
+            }
+        }
         let is_resumption = |request: &Request| {
             Request::find_sole_action(std::slice::from_ref(request))
                 == Some(&AdminAction::ResumeLocalWrites)

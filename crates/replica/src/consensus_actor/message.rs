@@ -158,6 +158,8 @@ pub enum SubmitError {
     Limited(LimitRefusal),
     /// The leader cannot tell whether the deadline of a local transfer has passed.
     UndecidableDeadline,
+    /// The command would cut the region off, and the leader has no evidence that it has stopped.
+    RegionNotSilent(zledger_types::RegionId),
 }
 
 /// A message between the nodes of one region.
@@ -239,6 +241,7 @@ impl ConsensusActorMessage {
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
+            Self::Answer(_, Err(SubmitError::RegionNotSilent(_))) => ProtocolVersion::V5,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::ReplicaHealth(_) => ProtocolVersion::V3,
             Self::Receiving => ProtocolVersion::V5,

@@ -6,6 +6,7 @@
 
 mod comparison;
 mod coordinator;
+mod loss;
 
 use std::io;
 
@@ -13,6 +14,7 @@ pub use coordinator::{
     CredentialState, PeerEvidence, RecoveryOptions, RecoveryOutcome, RecoveryTransport,
     recover_region,
 };
+pub(crate) use loss::find_last_loss;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{EpochStart, LogReport, get_epoch_number};
 use zledger_merkle::hash_leaf;
@@ -30,6 +32,8 @@ use crate::checksummed_file::{load_checksummed_file, replace_checksummed_file};
 pub const MAX_STATEMENT_BYTES: usize = 160;
 /// The largest encoding of a [`RecoveryStep`].
 pub const MAX_STEP_BYTES: usize = 512 << 10;
+/// Follows the base in the chain's record of an epoch that has lost nothing.
+const LOSSLESS_TEXT: &str = "no block is lost";
 const FILE_NAMES: [&str; 2] = ["epoch", "epoch.copy"];
 
 /// How an epoch starts. All of its replicas have the same record.
@@ -66,7 +70,7 @@ impl EpochRecord {
     /// Returns the text that the chain records.
     pub fn format_reason(&self) -> String {
         let (number, EpochStart { base, may_lack_commits, .. }) = (self.get_number(), self.start);
-        let loss = if may_lack_commits { "later blocks may be lost" } else { "no block is lost" };
+        let loss = if may_lack_commits { "later blocks may be lost" } else { LOSSLESS_TEXT };
         format!("epoch {number} starts after height {}; {loss}: {}", base.index, self.statement)
     }
 

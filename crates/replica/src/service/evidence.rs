@@ -7,7 +7,7 @@ use zledger_merkle::compute_tree_head;
 use zledger_state::{CommandResult, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::service::{
-    ChannelStatement, ChannelTraffic, EvidencePage, EvidenceQuery, LinkStatus, ServiceError,
+    ChannelStatement, ChannelTraffic, EvidencePage, EvidenceQuery, ServiceError,
 };
 use zledger_types::{
     AdminAction, AuditTree, BankId, Command, Control, Event, NumberedHold, Outcome, OutcomeBatch,
@@ -17,6 +17,7 @@ use zledger_types::{
 use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
+use crate::context::Context;
 use crate::history::{ExecutedBlock, History};
 
 const LEADER_TIMEOUT_US: u64 = 1_000_000;
@@ -25,37 +26,39 @@ const MAX_PAGE_WEIGHT: usize = 32_768;
 const DETAILS_BYTES_PER_WEIGHT: usize = 32;
 const MAX_PAGE_CHANNEL_BATCH_COUNT: usize = 1024;
 
+/// Returns the region that `requests` would cut off by an approval or a declared loss. The leader
+/// orders them only while its gateway finds that region silent.
+pub(crate) fn find_lost_region(context: &Context, requests: &[Request]) -> Option<RegionId> {
+    let (action, view) = (Request::find_sole_action(requests)?, context.history.get_view());
+    let region = match action {
+        AdminAction::ApproveReadmission(request)
+            if request.epoch > view.administration.readmissions.get_epoch(request.region) =>
+        {
+            request.region
+        }
+        &AdminAction::DeclareLoss { region, .. }
+            if view.peers.get(region.index())?.alarm.is_none() =>
+        {
+            region
+        }
+        _ => return None,
+    };
+    // Execution rejects a command about any other.
+    (region != context.region() && region.index() < view.peers.len()).then_some(region)
+}
+
 impl<P: Ports> Service<P> {
-    /// Refuses an approval or a declared loss while this region has contact with the lost one, which
-    /// either would cut off. The recorded mode covers a leader that has no measurement yet.
+    /// Refuses an approval in a region that is stopped itself.
     pub(super) fn check_approval(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let (view, genesis) = (self.context.history.get_view(), &self.context.genesis);
-        let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
-        let lost_region = match Request::find_sole_action(requests) {
-            Some(AdminAction::ApproveReadmission(request))
-                if request.epoch > view.administration.readmissions.get_epoch(request.region) =>
-            {
-                if has_alarm(self.context.region()) {
-                    return Err(ServiceError::Unsupported(format!(
-                        "an alarm has stopped {} too, so its records are no evidence; approve the \
-                         request in the other regions",
-                        genesis.get_region_name(self.context.region())
-                    )));
-                }
-                request.region
-            }
-            Some(&AdminAction::DeclareLoss { region, .. }) if !has_alarm(region) => region,
-            _ => return Ok(()),
-        };
-        let has_contact = |link: &LinkStatus| {
-            link.state.get_send_limit().is_none()
-                || link.rtt_ms.or(link.detour.and_then(|detour| detour.rtt_ms)).is_some()
-        };
-        let links = self.get_status().links;
-        if links.iter().any(|link| link.region == lost_region && has_contact(link)) {
-            return Err(ServiceError::Unavailable(format!(
-                "{} has answered within silence_timeout_ms; stop every replica of that region first",
-                genesis.get_region_name(lost_region)
+        let context = &self.context;
+        if matches!(Request::find_sole_action(requests), Some(AdminAction::ApproveReadmission(_)))
+            && find_lost_region(context, requests).is_some()
+            && context.history.get_view().peers[context.region().index()].alarm.is_some()
+        {
+            return Err(ServiceError::Unsupported(format!(
+                "an alarm has stopped {} too, so its records are no evidence; approve the request \
+                 in the other regions",
+                context.genesis.get_region_name(context.region())
             )));
         }
         Ok(())

@@ -32,6 +32,7 @@ use zledger_storage::run_without_waiting;
 use zledger_types::service::ServiceError;
 use zledger_types::{BankId, Position};
 
+pub(crate) use self::evidence::find_lost_region;
 use self::write_monitor::WriteMonitor;
 use crate::archive::{is_archive_error, needs_archive, run_without_archive};
 use crate::calls::{Address, Call, CallResult};

@@ -141,12 +141,30 @@ impl<P: Ports> Service<P> {
         }
         match (number, get_latest()) {
             (_, 0) => Err(ServiceError::NotFound("the region has no checkpoint yet".to_owned())),
+            (None, latest) if self.is_skipped(latest)? => Err(ServiceError::Unavailable(format!(
+                "the regions are skipping checkpoint numbers after a loss, and have reached {latest}"
+            ))),
             (None, latest) => Ok(latest),
-            (Some(number), latest) if (1..=latest).contains(&number) => Ok(number),
+            (Some(number), latest) if (1..=latest).contains(&number) => (!self
+                .is_skipped(number)?)
+            .then_some(number)
+            .ok_or_else(|| {
+                ServiceError::NotFound(format!(
+                    "checkpoint {number} was skipped, because lost regions may have published it"
+                ))
+            }),
             (Some(number), latest) => Err(ServiceError::NotFound(format!(
                 "checkpoint {number} is outside the region's range, 1 to {latest}"
             ))),
         }
+    }
+
+    /// Returns whether `number`, which this replica has, is a [placeholder](Checkpoint::is_placeholder).
+    fn is_skipped(&self, number: u64) -> Result<bool, ServiceError> {
+        let history = &self.context.history;
+        let term = history.get_view().global.latest_checkpoint.as_ref().map_or(0, |it| it.term);
+        Ok(number <= Checkpoint::get_skipped_number(term)
+            && self.read_history(1, |_| history.read_checkpoint(number))?.is_placeholder())
     }
 
     /// Returns no step if the region on `side` does not answer.

@@ -64,6 +64,12 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
+        if self.is_before_loss(checkpoint)? {
+            return Err(ServiceError::Unavailable(format!(
+                "remote accounts are readable at checkpoint {checkpoint}, but the blocks that the \
+                 region has lost may have served a later one"
+            )));
+        }
         // This replica comes first. A majority of the voters has the checkpoint. A call to a
         // replica that has crashed would wait for its timeout, so those come last.
         let mut mirror_replicas: Vec<_> =
@@ -83,6 +89,20 @@ impl<P: Ports> Service<P> {
         Err(ServiceError::Unavailable(format!(
             "no reachable mirror has the account's region at checkpoint {checkpoint}"
         )))
+    }
+
+    /// Returns whether checkpoint `number` has no head of this region from after its last loss. One
+    /// that has is above all that the lost blocks had.
+    fn is_before_loss(&self, number: u64) -> Result<bool, ServiceError> {
+        let context = &self.context;
+        if context.health.get_epoch_record().is_none() {
+            return Ok(false);
+        }
+        self.read_history(1, |_| {
+            let height =
+                context.history.read_cached_checkpoint(number)?.cut.get_height(context.region());
+            Ok(crate::epoch::find_last_loss(context, height)?.is_some())
+        })
     }
 
     /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.

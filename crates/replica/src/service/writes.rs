@@ -240,6 +240,17 @@ impl<P: Ports> Service<P> {
                     }
                     self.read_state(deadline_us, |_| ()).await?;
                 }
+                // The lookup may have missed an earlier copy of the command.
+                Err(SubmitError::RegionNotSilent(region)) => {
+                    if std::mem::replace(&mut is_lookup_current, true) {
+                        return Err(ServiceError::Unavailable(format!(
+                            "{} has answered within silence_timeout_ms, another region reaches it, \
+                             or the leader is too new to tell; stop every replica of that region first",
+                            self.context.genesis.get_region_name(region)
+                        )));
+                    }
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {

@@ -74,14 +74,35 @@ impl Checker {
         let tree = &mut self.chains[region.index()].checkpoint_tree;
         tree.push(checkpoint.compute_hash());
         let root = tree.head().root;
-        if let Some(first) = self.get_checkpoint(number) {
-            require!(*first == checkpoint, Verifiability, "checkpoint {number} has two values");
-            return Ok(());
+        match self.checkpoints.get(number as usize - 1) {
+            Some(first) if (&first.0, first.1) == (&checkpoint, root) => return Ok(()),
+            // A region that continues the earlier chain then fails the comparison of the roots.
+            Some(first)
+                if checkpoint.is_placeholder() && first.0.previous == checkpoint.previous =>
+            {
+                self.give_up_checkpoints(number - 1)
+            }
+            Some(_) => fail!(Verifiability, "checkpoint {number} has two values"),
+            None => {}
+        }
+        if let Some(&lost_root) = self.lost_roots.get(&number).filter(|&&it| it != root) {
+            require!(
+                checkpoint.is_placeholder(),
+                Verifiability,
+                "checkpoint {number} has two values: lost regions had the root {lost_root}"
+            );
+            self.coverage.count(Counter::LostCheckpointSkipped);
         }
         self.check_cut(&checkpoint)?;
         self.coverage.count(Counter::Checkpoint);
         self.checkpoints.push((checkpoint, root));
         Ok(())
+    }
+
+    /// Records that only lost regions have the checkpoints after the first `count`.
+    pub(super) fn give_up_checkpoints(&mut self, count: u64) {
+        let lost = self.checkpoints.drain(count as usize..).filter(|it| !it.0.is_placeholder());
+        self.lost_roots.extend(lost.map(|(checkpoint, root)| (checkpoint.number, root)));
     }
 
     /// Uses only the heights of the heads. The amounts come from the model's accounts and holds.
@@ -161,6 +182,11 @@ impl Checker {
         let is_equal =
             expected.is_some_and(|expected| expected.0 == *checkpoint && expected.1 == root);
         require!(is_equal, Verifiability, "a published checkpoint {number} is not in the chain");
+        require!(
+            !checkpoint.is_placeholder(),
+            Verifiability,
+            "the skipped number {number} is served"
+        );
         require!(number >= at.checkpoint, Linearizability, "checkpoint {number} is stale: {at:?}");
         Ok(())
     }

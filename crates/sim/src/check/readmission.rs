@@ -73,23 +73,6 @@ impl Checker {
         old.get_current() == new.get_current() && old.pending == new.pending
     }
 
-    /// Returns whether `backup`, or a region that is not in `lost_regions`, has every checkpoint,
-    /// committed or as a stored entry.
-    pub fn has_copy_of_checkpoints(
-        &self,
-        lost_regions: &[RegionId],
-        backup: Option<&RegionBackup>,
-    ) -> bool {
-        let Some((last, _)) = self.checkpoints.last() else { return true };
-        let survivors = self.genesis.region_ids().filter(|region| !lost_regions.contains(region));
-        let chains = survivors.map(|region| &self.chains[region.index()]);
-        chains.chain(backup.map(|backup| &backup.chain)).any(|chain| {
-            last.number.checked_sub(chain.checkpoint_tree.size() + 1).is_none_or(|offset| {
-                chain.global_entries.get(offset as usize).is_some_and(|it| it.term == last.term)
-            })
-        })
-    }
-
     /// Returns whether each of `peers` has recorded `request`.
     pub fn have_recorded(&self, peers: &[RegionId], request: &ReadmissionRequest) -> bool {
         let get_epoch =
@@ -189,7 +172,7 @@ impl Checker {
         let count = chains.map(|chain| chain.checkpoint_tree.size()).max().unwrap_or(0);
         // In a larger ledger, each majority has a region that survives.
         if self.chains.len() == 3 {
-            self.checkpoints.truncate(count as usize);
+            self.give_up_checkpoints(count.min(self.checkpoints.len() as u64));
         }
         self.coverage.count(Counter::RegionSkipped);
     }
@@ -317,8 +300,6 @@ impl Checker {
             self.channels[index][peer].awaiting_rebuild = decided.cloned().collect();
         }
         self.memberships[index] = membership;
-        // Across a restore, only a client's `min_checkpoint` keeps its remote reads in order.
-        self.remote_checkpoints[index] = 0;
         lost
     }
 

@@ -61,8 +61,6 @@ impl Checker {
         for channel in &mut self.channels[region.index()] {
             channel.unsent = channel.signed_unsent.clone();
         }
-        // Across a restore, only a client's `min_checkpoint` keeps its remote reads in order.
-        self.remote_checkpoints[region.index()] = 0;
         chain.entries.clone()
     }
 }

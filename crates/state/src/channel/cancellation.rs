@@ -100,6 +100,8 @@ impl Channel {
             overdue_holds: overdue_holds
                 .map(|(sequence, transfer)| NumberedHold { sequence, transfer: transfer.clone() })
                 .collect(),
+            withheld_batch: (self.view.link.get_send_limit() == Some(self.get_sendable_count()))
+                .then(|| open.clone()),
             time_ms,
         }
     }

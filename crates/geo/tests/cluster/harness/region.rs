@@ -75,6 +75,8 @@ impl Region {
             disabled_detours,
             seed,
             restore_height: 0,
+            last_loss: None,
+            creation_time_ms: now.unix_ms,
             min_planned_backlog: 1,
         };
         Self::drain_log(config, vec![Block { requests, ..Block::default() }], now)
