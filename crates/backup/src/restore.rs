@@ -15,7 +15,7 @@ use zledger_types::{Genesis, Signer};
 use crate::overlay::OverlayDisk;
 use crate::readmission::require_requested_rebuild;
 use crate::surviving_log::MOVED_PREFIX;
-use crate::verify::{Selection, execute_backup};
+use crate::verify::{ExecutedBackup, Selection, execute_backup};
 use crate::{Archive, Clearance, Progress, Verification};
 
 const ENTRIES_PER_WRITE: usize = 1024;
@@ -68,8 +68,8 @@ pub fn restore_backup(
         is_empty || moves_aside,
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
-    let verification =
-        execute_backup(archive, genesis, &Selection::default(), report_progress)?.verification;
+    let ExecutedBackup { verification, configuration_height, .. } =
+        execute_backup(archive, genesis, &Selection::default(), report_progress)?;
     // A backup that was extended since has the rebuild among its own blocks.
     let clearance = clearance.filter(|it| it.header_hash == verification.header_hash);
     let appended = clearance.map(|it| it.create_entries(archive)).transpose()?.unwrap_or_default();
@@ -79,7 +79,8 @@ pub fn restore_backup(
             require_requested_rebuild(archive, rebuild)?;
             last.index
         }
-        _ => verification.certified_height,
+        // In an outage no checkpoint signs a change of voters, which would then need both majorities.
+        _ => verification.certified_height.max(configuration_height),
     };
     let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
     drop(former_disk);

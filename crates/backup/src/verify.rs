@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use zledger_consensus::Configuration;
 use zledger_merkle::Frontier;
 use zledger_replica::readmission::BackupHeads;
 use zledger_replica::{decode_block, require_open_details};
@@ -50,6 +51,8 @@ pub(crate) struct ExecutedBackup {
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
     pub heads: BackupHeads,
+    /// The last block that changes the voters and is known to be committed, or 0.
+    pub configuration_height: u64,
     /// The root of the tree of checkpoints, by each selected size.
     pub checkpoint_roots: BTreeMap<u64, Hash>,
     pub ledger: Ledger,
@@ -87,7 +90,7 @@ pub(crate) fn execute_backup(
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
     let (mut backup_heads, mut checkpoint_tree) = (BackupHeads::default(), Frontier::default());
     let mut checkpoint_roots = BTreeMap::new();
-    let mut header_hash = genesis.id();
+    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
     for entries in archive.read_files() {
         for entry in entries? {
             let block = decode_block(&entry)?;
@@ -102,6 +105,11 @@ pub(crate) fn execute_backup(
                 }
             }
             header_hash = hash;
+            if entry.index <= manifest.get_committed_height()
+                && Configuration::from_entry(&entry).is_some()
+            {
+                configuration_height = entry.index;
+            }
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {
                 matcher.unmatched.insert(entry.index, hash);
@@ -145,6 +153,7 @@ pub(crate) fn execute_backup(
         verification,
         head_hashes: selected,
         heads: backup_heads,
+        configuration_height,
         checkpoint_roots,
         ledger,
         outbox,

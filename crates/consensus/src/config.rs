@@ -77,6 +77,20 @@ pub enum DiskOrigin {
     /// It was formatted for a new group, perhaps by mistake, and the member has yet to find that
     /// out. The member is behind, unless every other member is still in term 0.
     Reformatted,
+    /// It was intact when the member joined an epoch that it had not started, and has lost no write
+    /// since. The member is behind, because an undetected old copy may have forgotten that epoch. But
+    /// a recovery, whose operator rules such copies out, counts the disk as intact.
+    ///
+    /// It has no encoding, so that an earlier release can read what the caller stores.
+    #[serde(skip)]
+    Joined,
+}
+
+impl DiskOrigin {
+    /// Returns whether the disk has a log that a leader may yet have to correct or complete.
+    pub fn is_outdated(self) -> bool {
+        matches!(self, Self::RolledBack | Self::Joined)
+    }
 }
 
 /// The durable state that a member starts from.

@@ -165,6 +165,8 @@ pub(crate) struct Rejoin {
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
+    /// Whether the disk is [`DiskOrigin::Joined`], and no watermark shows a loss since.
+    has_joined_intact: bool,
     /// Whether the disk is [`DiskOrigin::Reformatted`], and the group is not yet known to be new.
     may_be_new_group: bool,
     /// Whether a member has announced a term above 0.
@@ -178,8 +180,15 @@ impl Rejoin {
             Some(rejoin) => (rejoin.incarnation, assess_disk(rejoin, recovered, log)?),
             None => (config.seed, RecoveryState::Recovered),
         };
+        let has_joined_intact = match &config.rejoin {
+            Some(rejoin) if rejoin.disk == DiskOrigin::Joined => {
+                check_watermark(rejoin, recovered, log)? != Some(false)
+            }
+            _ => false,
+        };
         Ok(Self {
             member: config.member,
+            has_joined_intact,
             incarnation,
             recovery_state,
             entry_index: None,
@@ -204,6 +213,11 @@ impl Rejoin {
 
     pub fn is_recovered(&self) -> bool {
         self.get_recovery_state() == RecoveryState::Recovered
+    }
+
+    /// Returns whether this member is behind only because it has joined an epoch.
+    pub fn has_joined_intact(&self) -> bool {
+        self.has_joined_intact && !self.is_recovered()
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
@@ -270,6 +284,18 @@ impl Rejoin {
     }
 }
 
+/// Returns whether the disk has all that the watermark records, or `None` without a watermark.
+fn check_watermark(
+    config: &RejoinConfig,
+    recovered: &Recovered,
+    log: &impl LogSource,
+) -> io::Result<Option<bool>> {
+    let find_term =
+        |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
+    let watermark = config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION);
+    watermark.map(|watermark| watermark.is_covered_by(recovered.hard_state, find_term)).transpose()
+}
+
 fn assess_disk(
     config: &RejoinConfig,
     recovered: &Recovered,
@@ -278,21 +304,16 @@ fn assess_disk(
     let is_behind = match config.disk {
         DiskOrigin::Existing => false,
         DiskOrigin::Replaced => recovered.hard_state.commit_index == 0,
-        DiskOrigin::RolledBack | DiskOrigin::Reformatted => true,
+        DiskOrigin::RolledBack | DiskOrigin::Reformatted | DiskOrigin::Joined => true,
     };
     if is_behind {
         return Ok(RecoveryState::DataLost);
     }
-    let find_term =
-        |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
-    let recovery_state =
-        match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
-            None => RecoveryState::Unverified,
-            Some(watermark) if watermark.is_covered_by(recovered.hard_state, find_term)? => {
-                watermark.recovery_state
-            }
-            Some(_) => RecoveryState::DataLost,
-        };
+    let recovery_state = match check_watermark(config, recovered, log)?.zip(config.watermark) {
+        None => RecoveryState::Unverified,
+        Some((true, watermark)) => watermark.recovery_state,
+        Some((false, _)) => RecoveryState::DataLost,
+    };
     let index = recovered.last_index;
     let term = if index == 0 { 0 } else { log.get_term(index)? };
     let is_older_copy = config.recorded_commit > Some(LogPosition { term, index });

@@ -41,6 +41,8 @@ struct Member {
     log: Vec<u64>,
     commit_index: usize,
     is_behind: bool,
+    /// Whether it is behind only because it has joined an epoch.
+    has_joined_intact: bool,
     /// On a leader, the members that have acknowledged its log.
     acknowledgements: Option<u8>,
     /// On a leader, whether a later epoch had committed an entry before its last proposal.
@@ -124,7 +126,8 @@ impl Group {
 
     fn create_report(&self, member: &Member) -> LogReport {
         let mut epoch = member.epoch;
-        epoch.start.may_lack_commits &= self.variant != Variant::NoInheritedLoss;
+        epoch.start.may_lack_commits &=
+            self.variant != Variant::NoInheritedLoss && !member.has_joined_intact;
         if self.variant == Variant::NoInheritedBase {
             epoch.start.base = LogPosition::default();
         }
@@ -133,7 +136,7 @@ impl Group {
             epoch,
             last: member.get_log_end(),
             committed: member.get_position(member.commit_index),
-            is_behind: member.is_behind,
+            is_behind: member.is_behind && !member.has_joined_intact,
             voter_groups: vec![(0..self.member_count as u8).collect()],
         }
     }
@@ -184,6 +187,7 @@ impl Group {
         (member.term, member.log, member.acknowledgements) = (leader.term, leader.log, None);
         member.commit_index = member.commit_index.max(leader.commit_index);
         member.is_behind &= !can_rejoin;
+        member.has_joined_intact &= member.is_behind;
         let mask = u8::from(!member.is_behind) << follower;
         state.members[index].acknowledgements = Some(acknowledgements | mask);
         Some(())
@@ -243,6 +247,7 @@ impl Group {
         }
         member.epoch.start = EpochStart { id: *id, base, may_lack_commits };
         (member.term, member.is_behind, member.acknowledgements) = (*id, false, None);
+        member.has_joined_intact = false;
         Some(())
     }
 
@@ -254,6 +259,7 @@ impl Group {
         let is_later = has_epoch_boundary(member.epoch.id, start.id)
             || (member.epoch.id == start.id && member.epoch.is_sealed());
         is_later.then_some(())?;
+        member.has_joined_intact = self.create_report(member).is_intact();
         (member.epoch, member.term) = (Epoch { id: start.id, start }, start.id);
         (member.is_behind, member.acknowledgements) = (self.variant != Variant::TrustedJoin, None);
         Some(())

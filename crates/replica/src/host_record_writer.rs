@@ -9,7 +9,7 @@ use zledger_consensus::LogSource;
 
 use crate::context::Context;
 use crate::host_record::CommittedEntry;
-use crate::{Actor, DiskOrigin, Ports};
+use crate::{Actor, Ports};
 
 const WRITE_INTERVAL_US: u64 = 50_000;
 const SYNC_INTERVAL_US: u64 = 2_000_000;
@@ -47,7 +47,7 @@ impl Actor for HostRecordWriter {
             None => (0, searched_height),
         };
         // Until the replica has rejoined, the record decides whether its retained log is superseded.
-        if health.get_identity().origin != DiskOrigin::RolledBack && index > 0 {
+        if !health.get_identity().origin.is_outdated() && index > 0 {
             let term = history.log.get_term(index)?;
             let entry = CommittedEntry { creation_time_ms, term, index };
             health.host_record.advance(entry, must_sync, now_us);

@@ -30,7 +30,8 @@ pub(crate) struct Identity {
     pub index_secret: [u8; 16],
     /// Whether the directory was formatted for a new cluster, and not opened since.
     pub is_unused: bool,
-    /// Returns to `Existing` when the replica is recovered.
+    /// Returns to `Existing` when the replica is recovered. `Joined` is stored as `RolledBack`, with
+    /// a 1 in the byte after `epoch_id`.
     pub origin: DiskOrigin,
     /// Whether corruption was detected, and the next start must locate and repair it.
     pub is_corrupted: bool,
@@ -130,9 +131,10 @@ impl Identity {
     fn merge_copy(self, other: Self) -> Self {
         let get_severity = |origin: &DiskOrigin| match origin {
             DiskOrigin::Existing => 0,
-            DiskOrigin::Replaced => 1,
-            DiskOrigin::Reformatted => 2,
-            DiskOrigin::RolledBack => 3,
+            DiskOrigin::Joined => 1,
+            DiskOrigin::Replaced => 2,
+            DiskOrigin::Reformatted => 3,
+            DiskOrigin::RolledBack => 4,
         };
         let (damage_count, last_damage) =
             (self.damage_count, self.last_damage).max((other.damage_count, other.last_damage));
@@ -174,9 +176,12 @@ impl Identity {
 
     /// Writes both copies durably. A corrupted one goes first, so that one is always intact.
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
-        let encoding = self.encode();
+        let has_joined = self.origin == DiskOrigin::Joined;
+        let origin = if has_joined { DiskOrigin::RolledBack } else { self.origin };
+        let encoding = Self { origin, ..self.clone() }.encode();
         let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
         bytes.extend(self.epoch_id.to_le_bytes());
+        bytes.push(has_joined.into());
         assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
         bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
         let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
@@ -214,7 +219,9 @@ fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let decode = |encoding| {
         let version = ProtocolVersion::of_encoding(encoding);
         let epoch_bytes = body.get(2 + length..).and_then(<[u8]>::first_chunk);
+        let has_joined = body.get(2 + length + size_of::<u64>()) == Some(&1);
         Identity::decode(encoding).map(|identity| Identity {
+            origin: if has_joined { DiskOrigin::Joined } else { identity.origin },
             epoch_id: epoch_bytes.map_or(0, |bytes| u64::from_le_bytes(*bytes)),
             version,
             ..identity

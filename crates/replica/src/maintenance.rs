@@ -26,7 +26,7 @@ use crate::plan_check::PlanChecker;
 use crate::scrub::{Scrub, ScrubPace};
 use crate::snapshots::PendingSnapshot;
 use crate::state_root::StateRootActor;
-use crate::{Actor, DiskOrigin, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
+use crate::{Actor, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
 
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// The period of the derived files' syncs is at least this multiple of their duration, so that a
@@ -247,7 +247,7 @@ impl Maintenance {
 
     fn record_commit_index(&mut self, ports: &impl Ports) {
         // Until the replica has caught up, the stored index tells a restore what this disk has lost.
-        if self.context.health.get_identity().origin == DiskOrigin::RolledBack {
+        if self.context.health.get_identity().origin.is_outdated() {
             return;
         }
         let must_sync = ports.now().monotonic_us >= self.next_commit_sync_us;

@@ -185,9 +185,12 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     let recorded = detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
     let origin = health.get_identity().origin;
     let state = open_state(config, health, config.disk.clone(), (writer, log), origin, recorded)?;
-    if state.consensus.get_recovery_state() == RecoveryState::DataLost
-        && origin == DiskOrigin::Existing
-    {
+    let has_lost_writes = match origin {
+        DiskOrigin::Existing => state.consensus.get_recovery_state() == RecoveryState::DataLost,
+        DiskOrigin::Joined => state.consensus.get_log_report().is_behind,
+        _ => false,
+    };
+    if has_lost_writes {
         health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
     }
     Ok(state)

@@ -44,7 +44,7 @@ pub(crate) fn record_rejoin(context: &Context, durable_index: u64) -> io::Result
 
 /// Keeps the segments that a rejoin under release 0.3 did not remove, so that no later one does.
 pub(crate) fn keep_earlier_retained_log(health: &Health) -> io::Result<()> {
-    let has_rejoined = health.get_identity().origin != DiskOrigin::RolledBack;
+    let has_rejoined = !health.get_identity().origin.is_outdated();
     if has_rejoined && LogRepair::has_removable_segments(&*health.disk)? {
         keep_retained_log(health)?;
     }

@@ -106,11 +106,7 @@ impl<P: Ports> Replica<P> {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
             Some(Suspension::Quarantine(_) | Suspension::UnreadableIdentity) => (None, None),
-            None => (
-                None,
-                Probe::start(&disk, consensus.get_recovery_state(), ledger.height())?
-                    .map(PeerCopy::Probe),
-            ),
+            None => (None, Probe::start(&disk, &consensus, ledger.height())?.map(PeerCopy::Probe)),
         };
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {

@@ -142,7 +142,6 @@ define_counters! {
     ReadmissionAdopted: "A region recorded a readmission that only other regions had approved.",
     ApprovalRetired: "A region was declared lost after the approval of its readmission.",
     RegionSkipped: "A region was rebuilt without the evidence of another that was lost with it.",
-    LostCheckpointSkipped: "A placeholder took the number of a checkpoint that only lost regions had.",
     SecondReadmission: "A run had another such loss afterwards.",
     RegionLostInDrain: "A region was lost while a backlog from or to it was draining.",
     HoldRebuilt: "A rebuild repeated a lost hold that a peer had decided.",

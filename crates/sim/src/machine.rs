@@ -274,9 +274,7 @@ impl World {
         let recovery =
             machine.process.as_ref().map(|process| process.replica.health.record_failure(error));
         self.check_warnings(address)?;
-        // The disk has the new epoch, even if a pending fault now ends the process.
         let restart_counter = classify_restart(error, recovery);
-        self.machines[address].is_joining_epoch |= restart_counter == Some(Counter::EpochJoined);
         let machine = &self.machines[address];
         match machine.disk_fault {
             Some(Fault::FailAfter(_)) => {

@@ -228,6 +228,15 @@ impl World {
         Readmission::Lost(Box::new(LostRegion { is_abandoned: self.declares_losses(), ..lost }))
     }
 
+    /// Erases the disks of both backups' regions, and begins to readmit the first.
+    #[cfg(test)]
+    pub fn lose_two_regions(&mut self, backup: RegionBackup, other_backup: RegionBackup) {
+        [backup.region, other_backup.region].into_iter().for_each(|it| self.erase_disks(it));
+        let lost = self.request_readmission(backup, Some(other_backup));
+        self.readmission = Readmission::Lost(Box::new(lost));
+        self.schedule_event(self.now_us, Event::Readmission);
+    }
+
     /// Returns whether a link from or to `region` is reconciling a backlog.
     fn is_draining(&self, region: RegionId) -> bool {
         self.list_processes().map(|process| process.replica.service.get_status()).any(|status| {

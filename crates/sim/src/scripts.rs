@@ -4,6 +4,7 @@ mod approvals;
 mod archived_holds;
 mod creation_time;
 mod deferred_sync;
+mod double_loss;
 mod expiry;
 mod initial_recovery;
 mod key_directory;

@@ -237,7 +237,9 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
     assert!(report.contains("PTNA") && report.contains("after a restore"), "{report}");
 
     cluster.controller.heal(None, false).await.unwrap();
-    assert_eq!(cluster.wait_until_final(&old).await, (Settled, None));
+    // The lost blocks may have cancelled it, and its bank may have paid again.
+    assert_eq!(cluster.wait_until_final(&old).await, (Refunded, Some(Reason::Cancelled)));
+    assert_eq!(cluster.get_balances(PAYEE).await, (0, 0));
     wait_for_mode(&cluster, LinkMode::Connected).await;
     cut_link(&cluster).await;
     assert!(!cluster.run_text("status").await.contains(expected_line));
@@ -246,6 +248,37 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
     assert_outcome(&cancel(&cluster, new.id).await.unwrap(), Refunded, Some(Reason::Cancelled));
     cluster.controller.heal(None, false).await.unwrap();
     cluster.check_invariants().await;
+}
+
+/// A second recovery, which loses nothing, replaces the first one's record before the link returns.
+#[tokio::test]
+async fn hold_whose_cancellation_a_restore_has_lost_is_not_credited_beside_its_replacement() {
+    let cluster = start_cluster(3, 100).await;
+    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.heads.contains_key("sg")).await;
+    cut_link(&cluster).await;
+    let [cancelled, replacement] = [10, 10].map(|amount| build_transfer(PAYER, PAYEE, amount));
+    cluster.send_transfer(&cancelled).await;
+    crate::backup::back_up(&cluster).await;
+    assert_outcome(
+        &cancel(&cluster, cancelled.id).await.unwrap(),
+        Refunded,
+        Some(Reason::Cancelled),
+    );
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    crate::backup::restore_and_recover(&cluster, "backup", &replicas).await;
+    cluster.send_transfer(&replacement).await;
+
+    cluster.kill_replicas(&replicas).await;
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
+    crate::backup::start_replicas(&cluster, &replicas[..2]).await;
+    let options = format!("--without {}", replicas[2].index);
+    let report = cluster.run_json(&crate::backup::format_recovery("sg", &options)).await;
+    assert_eq!(report["may_have_lost_blocks"], false);
+    cluster.controller.heal(None, false).await.unwrap();
+    assert_eq!(cluster.wait_until_final(&cancelled).await, (Refunded, Some(Reason::Cancelled)));
+    assert_eq!(cluster.wait_until_final(&replacement).await, (Settled, None));
+    assert_eq!(cluster.get_balances(PAYEE).await, (10, 0));
 }
 
 async fn start_cluster(replica_count: u8, balance: u64) -> TestCluster {

@@ -9,12 +9,16 @@ impl<L: LogSource> Consensus<L> {
         let last = self.get_log_end();
         let recorded_commit = self.config.rejoin.and_then(|it| it.recorded_commit);
         let groups = self.active_configuration.list_groups();
+        let (mut epoch, has_joined_intact) = (self.config.epoch, self.rejoin.has_joined_intact());
+        // A member joins only an epoch that has committed the record of its loss.
+        epoch.start.may_lack_commits &= !has_joined_intact;
         LogReport {
             term: self.raft.term,
-            epoch: self.config.epoch,
+            epoch,
             last,
             committed: self.get_position(self.raft.raft_log.committed).into(),
-            is_behind: self.rejoin.get_recovery_state() == RecoveryState::DataLost
+            is_behind: (self.rejoin.get_recovery_state() == RecoveryState::DataLost
+                && !has_joined_intact)
                 || recorded_commit > Some(last),
             voter_groups: groups.map(|voters| voters.iter().collect()).collect(),
         }

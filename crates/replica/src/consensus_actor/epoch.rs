@@ -144,10 +144,14 @@ impl ConsensusActor {
                 return Ok(Err("this process is not sealed for that epoch".to_owned()));
             }
         }
+        Ok(Ok(self.get_log_report()))
+    }
+
+    fn get_log_report(&self) -> LogReport {
         let mut log = self.consensus.get_log_report();
         // Until its first block is committed, the chain has no declaration of the epoch's loss.
         log.is_behind |= log.epoch.start.may_lack_commits && !self.epoch_state.is_open;
-        Ok(Ok(log))
+        log
     }
 
     /// Proposes the epoch's first block if it is due, and returns whether other blocks may be
@@ -259,7 +263,10 @@ impl ConsensusActor {
             );
             return Err(create_quarantine_error(QuarantineKind::Divergence, cause));
         }
-        health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
+        // The log of a suspended replica is empty, and behind.
+        let is_intact = self.get_log_report().is_intact();
+        let origin = if is_intact { DiskOrigin::Joined } else { DiskOrigin::RolledBack };
+        health.update_identity(|identity| identity.origin = origin)?;
         health.store_epoch_id(start.id)?;
         health.store_epoch_record(record)?;
         Err(io::Error::new(io::ErrorKind::Interrupted, format!("the replica joins epoch {number}")))

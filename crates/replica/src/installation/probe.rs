@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_consensus::RecoveryState;
+use zledger_consensus::{Consensus, RecoveryState};
 use zledger_storage::Disk;
 use zledger_types::ProtocolVersion;
 
@@ -14,6 +14,7 @@ use super::Progress;
 use super::offer_search::{OfferSearch, verify_offer};
 use crate::Ports;
 use crate::context::Context;
+use crate::log_loader::LogLoader;
 use crate::state_root::SnapshotMessage;
 
 /// The consensus actor waits this long for a leader that can answer. The region may need this replica
@@ -34,13 +35,15 @@ pub(crate) struct Probe {
 }
 
 impl Probe {
-    /// Returns `None` unless the replica is behind, has no snapshot, and has not given up on one.
+    /// Returns `None` unless the replica has lost writes, has no snapshot, and has not given up on one.
     pub fn start(
         disk: &Arc<dyn Disk>,
-        recovery_state: RecoveryState,
+        consensus: &Consensus<LogLoader>,
         height: u64,
     ) -> io::Result<Option<Self>> {
-        let is_needed = recovery_state == RecoveryState::DataLost && height == 0;
+        let is_needed = consensus.get_recovery_state() == RecoveryState::DataLost
+            && consensus.get_log_report().is_behind
+            && height == 0;
         if Progress::load(&**disk)?.is_some() {
             return if is_needed { Ok(None) } else { Progress::remove(&**disk).map(|()| None) };
         }

@@ -401,3 +401,42 @@ fn commit_index_of_a_directory_without_a_log_names_the_lost_heights() {
     let last_height = refusal.split_once(&prefix).expect(&refusal).1.lines().next().unwrap();
     assert!(last_height.parse::<u64>().unwrap() >= committed_height, "{refusal}");
 }
+
+/// Returns a region whose stopped replica 2 has missed a recovery, and an old copy of its disk.
+fn recover_without_last_replica() -> (Region, MemoryDisk) {
+    let mut region = Region::create(3, 20);
+    let old_disk = region.machines[2].disk.deep_copy();
+    region.send_transfers(8);
+    region.run_for(3000);
+    cut_power_and_start(&mut region, &[0, 1]);
+    recover_without_loss(&mut region);
+    region.send_transfers(4);
+    region.stops_at_failure = true;
+    (region, old_disk)
+}
+
+fn join_and_cut_power(region: &mut Region) {
+    region.start(2);
+    region.wait_until("it has joined", |region| region.machines[2].replica.is_none());
+    region.stops_at_failure = false;
+    cut_power_and_start(region, &[0, 2]);
+}
+
+#[test]
+fn disk_that_was_intact_when_it_joined_an_epoch_excludes_a_loss() {
+    let (mut region, _) = recover_without_last_replica();
+    join_and_cut_power(&mut region);
+    recover_without_loss(&mut region);
+    region.start(1);
+    region.check_history();
+    assert_eq!(count_in_chain(&mut region, "may be lost"), 0);
+}
+
+#[test]
+fn old_disk_that_has_joined_an_epoch_excludes_no_loss() {
+    let (mut region, old_disk) = recover_without_last_replica();
+    region.machines[2].disk = old_disk;
+    join_and_cut_power(&mut region);
+    let (_, refusal) = require_loss_refusal(&mut region);
+    assert!(refusal.contains("too few disks are intact"), "{refusal}");
+}

@@ -249,6 +249,27 @@ impl KeyStore for ReplacedKey {
     }
 }
 
+/// The link is recorded as autonomous, and a new leader has no round trip of it either way.
+#[test]
+fn new_leader_declares_a_loss_only_after_its_own_silence_timeouts() {
+    let mut region = Region::create(3, 0);
+    region.run_for(60_000);
+    let leader = region.wait_for_leader();
+    region.kill(leader);
+    region.run_for(2000);
+    let action = AdminAction::DeclareLoss { region: RegionId(1), justification: "case 1".into() };
+    let command = build_command(9, action);
+    for index in [1, 2].map(|offset| (leader + offset) % 3) {
+        let error = region.submit(index, command.clone()).unwrap_err();
+        assert!(
+            matches!(&error, ServiceError::Unavailable(it) if it.contains("too new")),
+            "{error}"
+        );
+    }
+    region.run_for(9000);
+    assert_eq!(region.submit((leader + 1) % 3, command).unwrap()[0].0, Status::Settled);
+}
+
 #[test]
 fn approval_of_a_readmission_is_accepted_by_default() {
     let mut region = Region::create(1, 0);

@@ -91,12 +91,18 @@ impl Checker {
                 Verifiability,
                 "checkpoint {number} has two values: lost regions had the root {lost_root}"
             );
-            self.coverage.count(Counter::LostCheckpointSkipped);
         }
         self.check_cut(&checkpoint)?;
         self.coverage.count(Counter::Checkpoint);
         self.checkpoints.push((checkpoint, root));
         Ok(())
+    }
+
+    /// Returns how many numbers that lost regions had published now have placeholders.
+    #[cfg(test)]
+    pub fn count_skipped_checkpoints(&self) -> usize {
+        let checkpoints = self.lost_roots.keys().filter_map(|&number| self.get_checkpoint(number));
+        checkpoints.filter(|checkpoint| checkpoint.is_placeholder()).count()
     }
 
     /// Records that only lost regions have the checkpoints after the first `count`.

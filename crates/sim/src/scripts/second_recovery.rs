@@ -57,7 +57,7 @@ fn cut_power_twice(world: &mut World, is_join_interrupted: bool) -> Verdict {
     Ok(())
 }
 
-/// The command demands `--accept-loss-above`, and the checks still permit no loss.
+/// The operator accepts no loss here, so the command must count the joined disks as intact.
 #[test]
 fn second_recovery_beside_hosts_that_missed_the_first_loses_nothing() {
     for (seed, size) in [(0, (1, 3)), (0, (3, 3)), (2, (2, 5))] {

@@ -209,3 +209,28 @@ async fn two_regions_that_are_lost_together_are_readmitted_in_the_order_of_their
         assert_eq!((json!(regions), &report["findings"]), (json!(["fra", "sg"]), &json!([])));
     }
 }
+
+#[tokio::test]
+async fn checkpoint_numbers_that_a_declared_loss_gives_up_are_never_served_again() {
+    let cluster = start_cluster().await;
+    for peer in ["sg", "fra"] {
+        cluster.controller.cut(Some([peer, "va"]), false).await.unwrap();
+    }
+    back_up_region(&cluster, "fra", "earlier").await;
+    let first_number = cluster.get_newest_status("fra").await.checkpoint + 4;
+    let published = cluster.wait_for_checkpoint("sg", |it| it.number >= first_number).await;
+    back_up_region(&cluster, "sg", "later").await;
+    let fra = [ReplicaName::new("fra", 0)];
+    tokio::join!(lose_disks(&cluster), cluster.kill_replicas(&fra));
+    cluster.controller.heal(None, false).await.unwrap();
+    restore_replicas(&cluster, "earlier", &fra).await;
+    recover_with_loss(&cluster, "fra", "--skip-region sg").await;
+    cluster.run_text(DECLARE).await;
+
+    cluster.wait_for_checkpoint("va", |it| it.number > published.number).await;
+    let client = cluster.get_client("auditor");
+    let error = client.get_checkpoint("va", Some(published.number)).await.unwrap_err();
+    assert!(error.to_string().contains("was skipped"), "{error}");
+    let request = "backup request-readmission later --attestation lost";
+    assert_refusal(&cluster, request, "checkpoint").await;
+}

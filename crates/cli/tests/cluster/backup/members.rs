@@ -129,6 +129,22 @@ async fn restored_region_needs_no_replica_that_it_removed_during_an_outage() {
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
 }
 
+/// No checkpoint in the log signs the removal, so only the disk shows that it is committed.
+#[tokio::test]
+async fn region_that_is_restored_from_a_disk_needs_no_replica_that_it_removed_during_an_outage() {
+    let cluster = TestCluster::start(&["sg", "fra"], 2).await;
+    back_up(&cluster).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.run_json(&format!("admin remove-replica sg {}", replicas[1].index)).await;
+    cluster.open_account("sg:1:1", 7).await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&super::format_disk_copy(&replicas[0])).await;
+    restore_replicas(&cluster, "backup", &replicas[..1]).await;
+    recover_with_loss(&cluster, "sg", "--timeout 10").await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
+}
+
 #[tokio::test]
 async fn backup_whose_keys_are_erased_is_refused() {
     let cluster = TestCluster::start(&["sg"], 1).await;
