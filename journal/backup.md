@@ -84,7 +84,7 @@ nothing, so the state now records it, by epoch. A later readmission compares the
 
 The seed now waits from 23 s, and keeps checkpoint 4 after region 2's readmission. The cost is that checkpoints, and the ending of the stopped region's holds,
 need an operator if a restore or reboot and an alarm fall between the same two checkpoints. If the second backup lacks the entry too, it is lost, as for two regions
-that are lost together. The simulator injects no such second loss, and declares no loss of a checkpoint's only holder.
+that are lost together. Its number is then [skipped](lost-knowledge.md#checkpoint-numbers).
 
 ## What else a restore forgets
 

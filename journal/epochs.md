@@ -87,8 +87,7 @@ two commands ran concurrently. Each command that succeeded ended 3 to 9 s after 
 - Heads, receipts and clients do not carry the epoch, and a readmission numbers its own.
 - A head of another region is compared by its root only if the selected replica has executed that far. Above its stored commit index, only
   the height is compared, and a difference leads to an alarm after the start.
-- A restored replica takes only signed blocks as committed. If a change of members is above those, the recovery needs a majority of the
-  former voters too.
+- If no disk knew the last change of members to be committed, the recovery needs a majority of the former voters too.
 - A replica that starts an epoch with an empty disk is proven, so it copies the log instead of installing a snapshot.
 - The refusal of a log that ends inside the blocks of a readmission has only a unit test.
 - An export has the statement as an event, but `audit replay` does not list it as an incident.
@@ -104,7 +103,7 @@ The simulated operator passed that only after a restore. The product was right t
 | Count such a host as a lost disk in the fault budget | Rejected: no seed would reach the situation again |
 | Let the operator accept every demand | Rejected: it would hide a command that declares a loss without cause |
 | Accept it only if late joins explain the demand and the command lists no lost commit, and do not tell the checker | Chosen. `scripts/second_recovery.rs` timed out before, and now shows that nothing is lost with 3 and 5 voters |
-| Store that the disk was intact at the join, and count it in a recovery | Not built. It would spare the operator the option and the chain a record of a possible loss, but needs a new state in the identity file and in the model |
+| Store that the disk was intact at the join, and count it in a recovery | Built later, in place of the third option: [bug 348](bugs/bug-348-loss-recorded-without-cause.md) |
 
 Seeds 14001221, 14001275 and 14002931 had the same cause. Two others recovered a region that had never had a leader (`scripts/initial_recovery.rs`):
 

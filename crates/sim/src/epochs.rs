@@ -298,6 +298,13 @@ impl World {
             }
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");
+                // A process is sealed a limited number of times, and the refusal names this remedy.
+                if cause.contains("until it is restarted") {
+                    for address in self.list_voters(region) {
+                        self.kill_process(address);
+                        self.schedule_restart(address);
+                    }
+                }
                 let height =
                     cause.rsplit_once("--accept-loss-above ").and_then(|it| it.1.parse().ok());
                 let is_below_base = height.is_some_and(|it| it < recovery.base_height.get());

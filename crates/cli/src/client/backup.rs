@@ -255,7 +255,8 @@ pub(super) fn warn_of_loss(height: u64) {
         "warning: the region loses whatever it acknowledged above height {height}, possibly \
          without an alarm. Lost transfers are undone, and so are lost freezes and revocations that no \
          other region recorded. Repeat those commands, and have each bank check its receipts with \
-         `zledger audit verify-receipt --cluster`."
+         `zledger audit verify-receipt --cluster`. Holds that were unsent at that height are refunded as \
+         `cancelled`, and their banks must pay again under new ids."
     );
 }
 

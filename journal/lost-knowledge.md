@@ -1,0 +1,52 @@
+# What a region must not assume after a loss
+
+## Problem
+
+A recovery that accepts a loss knew that blocks were missing, but the region then acted as if they had been empty. Testers showed three results:
+a published checkpoint number got another root (bugs 319, 320), remote reads went backward (337), and a cancelled hold was credited (318).
+All three now start from one fact, the base of the last epoch that accepted a loss. `find_last_loss` reads it from the epoch's record, or from the
+chain if a lossless recovery has followed. An epoch whose first block is archived counts as a loss, so nothing waits for the archive.
+
+## Checkpoint numbers
+
+An entry is lost only if a majority of the regions has lost blocks or is declared lost. Its content is then gone, but its number need not be reused.
+
+| Option | Verdict |
+|---|---|
+| Wait for good | The ledger would have no way back |
+| A gap in the numbers | A number is the leaf's index in the global tree, in every verifier and in saved proofs |
+| An operator names the last published number | Nobody need know it, and a wrong one is silent |
+| Record the skipped range in each region's state | A readmitted region learns the chain from its peers, and would serve the range |
+| Mark the filling entries in a new field | A new leader's first entry has no payload, and takes the first lost number |
+| **Carry the last skipped number in the term** | Chosen. Terms only rise, every checkpoint has its term, and no format changes |
+
+A checkpoint is a placeholder if `number <= term >> 24`. The bound is two entries for each second since the last surviving checkpoint, plus 64.
+A leader proposes one entry a second, and an election, which adds two, takes two seconds.
+
+My first design only raised the term. A survivor that was the leader when it was cut off has uncommitted entries, which the lost majority may have replaced, and it would have
+committed those under their old term. So a candidate now drops its uncommitted entries first. That is safe because the quorum is unanimous: a region with more
+committed entries refuses its vote. It gives up a checkpoint that survives only as such an entry.
+
+A power cut also makes a region abstain, and must skip nothing. So a promise says from version 5 whether its sender has accepted a loss. Before version 5, a candidate
+knows its own loss, readmissions and declared losses, but not that a peer was restored.
+
+**Cost.** Each placeholder is stored as a whole checkpoint, so a skip takes up to twice the space that the same time of normal operation would. A leader commits
+256 in each round trip; a week is 1.2 million. Meanwhile no new checkpoint or proof is served. Only runs of up to 900 placeholders were tested.
+
+**Limit.** The bound rests on the ledger's time. If that was in the future at the last surviving checkpoint, only the margin of 64 is skipped.
+
+## Holds that may have been cancelled
+
+| Option | Verdict |
+|---|---|
+| Let banks repeat their cancellations for some time | A bank that does not pays twice, and a link that works leaves no time |
+| Refund in the epoch's first block | The lost blocks may have sent the hold instead, if its destination was not checked |
+| A new replicated mark, with a reason of its own | It needs version 5, and a rule in every verifier |
+| **Keep them unsent, and cancel them once the destination has confirmed a head** | Chosen. It uses only commands of version 4, and is what a readmission does |
+
+The first block sets the link's send limit to the holds in the tree. Each leader's gateway keeps it there while an unsent hold has a time at or before the base's, and cancels those.
+
+**Cost.** Every hold that was unsent in the base is refunded, which after a backup from an outage is its whole backlog. Its reason is `cancelled`, so a bank must compare it with its own cancellations.
+Later holds wait for those refunds.
+
+**Limit.** While the ledger's time stands still at the base's, later holds count as earlier ones, and are refunded too.
