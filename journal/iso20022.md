@@ -196,6 +196,21 @@ and 970 without unit tests. It took `client/import*` of the CLI, and these with 
 `history/payments`, `payment_key`, and the modules `canonical_form`, `digest`, `identification`, `identity`, `instruction`, `known_transfers`,
 `payment`, `previous_release`, `query_fields`, `routing`, `status_query` and `summary`.
 
+## One UETR in regions that reach each other
+
+The table above argues only from a region that is cut off. Release 0.4 also paid twice while every link worked
+([bug 308](bugs/bug-308-one-uetr-in-two-regions.md)), and stopped local payments that it could have told from old ones ([bug 363](bugs/bug-363-outage-stopped-local-payments.md)).
+
+| Question | Options | Chosen |
+|---|---|---|
+| Whom an unflagged payment asks under `any`, or under a recorded `home` | Nobody; every region, which is `home_checked`; every region whose link works | The last. A missing answer withholds the payment unless the link is autonomous |
+| Two copies that both pass the lookup | A record in the other regions' chains, which needs an event in every verifier and a commit in each region for each payment; one arbiter in the home region, whose memory a failover loses; a claim in each region's own leader | The claims. Each region announces before it looks, so one sees the other. The submission is bound to the leader's term, so a lost claim cannot be used. The lower region wins a tie |
+| What is claimed | Every key, which distinct payments of one amount share; the transfer id | The id. Concurrent copies under different ids still pass each other |
+| A region has `any`, and the home region does not know | Ask at each payment, which an outage prevents; order the command | Another region accepts `any` only after the home region has confirmed it |
+| Old payments in another region | Their keys in the chain, which is unbounded state and needs version 5; a file of each replica | The file, with 8 bytes for each key. A replica without it fetches it again, and waits meanwhile as 0.4 did |
+
+A claim permits a submission for 10 s and is kept for 30 s. A leader that keeps a submission queued for longer, in one term, is the remaining gap.
+
 ## Forged cancellations
 
 `verify-receipt` accepted an `ACCR` with the receipt of a hold that was never cancelled, and exited with 0. It applied the rule

@@ -1,5 +1,6 @@
 //! The interface between the HTTP layer and a replica.
 
+use std::collections::BTreeMap;
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::service::{
@@ -11,8 +12,8 @@ use zledger_types::service::{
 use zledger_types::{
     Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
     CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
-    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
-    TransferId,
+    Position, Precondition, PrefixProof, Receipt, RegionId, RemoteLookup, RemotePayments, Request,
+    SignedTreeHead, TransferId,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -86,15 +87,14 @@ pub trait Backend: Send + Sync + 'static {
     /// whatever an earlier linearizable read has seen.
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
-    /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions that may have debited it, or in all others if `is_flagged`. It fails unless each of
-    /// those answers.
+    /// Reads, linearizably, the transfers of the sender `bank` that match `request` in the other
+    /// regions that may have debited it, and claims its new ids against them. It fails unless each of
+    /// those answers, or is cut off and the bank's scope lets a payment do without it.
     fn find_remote_payments(
         &self,
         bank: BankId,
-        lookup: PaymentLookup,
-        is_flagged: bool,
-    ) -> impl Reply<Vec<Transfer>>;
+        request: RemoteLookup,
+    ) -> impl Reply<RemotePayments>;
 
     /// Refunds each of the transfers `ids` of `bank` that is held here and never left the region.
     /// A result is `Recorded` if the hold was cancelled or has expired, now or before.
@@ -120,13 +120,13 @@ pub trait Backend: Send + Sync + 'static {
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<Vec<TransferRecord>>>;
 
-    /// Reads the time at which each hold was released. [`Self::read_transfers`] or [`Self::submit`]
-    /// returned its position for `bank`.
-    fn read_release_times(
+    /// Reads the time at which each of the settled `transfers` of `bank` was credited in its destination
+    /// region, if that answers.
+    fn read_credit_times(
         &self,
         bank: BankId,
-        positions: Vec<Position>,
-    ) -> impl Reply<Vec<Option<u64>>>;
+        transfers: Vec<(RegionId, TransferId)>,
+    ) -> impl Future<Output = BTreeMap<TransferId, u64>> + Send;
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt>;

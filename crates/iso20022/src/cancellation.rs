@@ -110,11 +110,12 @@ pub(crate) fn read_cancellations(
             check_totals(control, &amounts.collect::<Result<Vec<_>, _>>()?)?;
         }
     }
+    let assignment = message.require_element("Assgnmt")?;
     let read_cancellation = |(transaction, group): (&Element, Option<_>)| {
         Ok(Cancellation {
             id: read_id(transaction, "CxlId")?,
             case_id: read_id(transaction, "Case/Id")?,
-            query: read_query(transaction, group, QueryType::Cancellation)?,
+            query: read_query(assignment, transaction, group, QueryType::Cancellation)?,
         })
     };
     transactions.into_iter().map(read_cancellation).collect()

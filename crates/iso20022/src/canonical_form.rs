@@ -20,6 +20,11 @@ const LOCATION_NAME: &str = "RmtLctnDtls";
 const LOCATION_FIELDS: [[&str; 2]; 3] =
     [["RmtLctnMtd", "Mtd"], ["RmtLctnElctrncAdr", "ElctrncAdr"], ["RmtLctnPstlAdr", "PstlAdr"]];
 
+/// The version that moved the value of `RltdDt` into `Dt`, beside a type that earlier ones lack.
+const TYPED_DATE_VERSION: u8 = 11;
+/// The children of `OrgnlTxRef` whose content later versions of pacs.004 wrap in `Pty`.
+const PARTY_NAMES: [&str; 4] = ["UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"];
+
 /// An element, and the name under which it is hashed.
 pub(crate) type NamedElement<'a> = (&'a str, &'a Element);
 
@@ -32,16 +37,18 @@ pub(crate) enum CanonicalForm {
     Version3,
     Version5,
     Version7,
+    Version8,
     New,
 }
 
 impl CanonicalForm {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Unchanged,
         Self::Version2,
         Self::Version3,
         Self::Version5,
         Self::Version7,
+        Self::Version8,
         Self::New,
     ];
 
@@ -53,6 +60,7 @@ impl CanonicalForm {
             Self::Version3 => 3,
             Self::Version5 => 5,
             Self::Version7 => 7,
+            Self::Version8 => 8,
             Self::New => u8::MAX,
         };
         Some(own_version >= version)
@@ -80,6 +88,12 @@ impl CanonicalForm {
                 _ => {}
             }
         }
+        if name == "RltdDt"
+            && self.has_changes_of(TYPED_DATE_VERSION) == Some(false)
+            && let Some(date) = element.list_children("Dt").next()
+        {
+            return (Some(date), Vec::new());
+        }
         if name == LOCATION_NAME && element.name != name {
             return (
                 None,
@@ -106,6 +120,25 @@ impl CanonicalForm {
         children.extend(group);
         (Some(element), children)
     }
+}
+
+/// Returns the `TxInf` of a pacs.004 with its parties in the form of the other versions, if it has any.
+pub(crate) fn convert_parties(transaction: &Element) -> Option<Element> {
+    let is_party = |it: &Element| PARTY_NAMES.contains(&it.name.as_str());
+    let index = transaction.children.iter().position(|it| it.name == "OrgnlTxRef")?;
+    transaction.children[index].children.iter().find(|it| is_party(it))?;
+    let mut converted = transaction.clone();
+    for party in converted.children[index].children.iter_mut().filter(|it| is_party(it)) {
+        party.children = match &party.children[..] {
+            [child] if child.name == "Pty" => child.children.clone(),
+            _ => {
+                let mut wrapper = party.clone();
+                wrapper.name = "Pty".into();
+                vec![wrapper]
+            }
+        };
+    }
+    Some(converted)
 }
 
 /// Iterates over the names that the element `new_name` has in any version.

@@ -46,6 +46,12 @@ impl PaymentIds {
         }
     }
 
+    /// Returns whether the UETR determines the transfer `id`, for any type of payment.
+    pub(crate) fn has_uetr_of(&self, id: TransferId) -> bool {
+        self.uetr.is_some()
+            && PaymentType::ALL.iter().any(|&it| self.derive_transfer_id(it) == Some(id))
+    }
+
     /// Returns the transfer id that `TxId` would determine, if the UETR determines another.
     pub(crate) fn derive_id_without_uetr(&self, payment_type: PaymentType) -> Option<TransferId> {
         let id =

@@ -15,8 +15,8 @@
 //! | Is too large for its details | `RJCT FF01` |
 //! | Any other | It is routed and recorded |
 //!
-//! Where the debit scope requires it, the table is applied again with the records of all regions
-//! before a payment is recorded or rejected. If a region does not answer, that payment is `PDNG DUPL`.
+//! If the bank can have debited another region, the table is applied again with the other regions'
+//! records before a payment is recorded or rejected. If that lookup fails, the payment is `PDNG DUPL`.
 //!
 //! The caller submits the message on the condition that the keys of the lookup have no newer record,
 //! so that concurrent messages see each other.
@@ -63,6 +63,8 @@ pub struct IdentityContext {
     pub is_home_region: bool,
     /// The sender's scope.
     pub debit_scope: DebitScope,
+    /// Whether a command has set that scope, which may then have been `any`.
+    pub has_recorded_scope: bool,
     /// The active protocol version.
     pub version: ProtocolVersion,
     /// The protocol version with which the ledger was created.
@@ -465,11 +467,7 @@ impl Instruction {
 
     /// Returns whether the payment would be recorded or rejected, although another region may have it.
     fn needs_remote_lookup(&self, context: IdentityContext) -> bool {
-        let is_checked = match context.debit_scope {
-            DebitScope::Home => false,
-            DebitScope::HomeChecked => true,
-            DebitScope::Any => self.origin.is_flagged,
-        };
+        let is_checked = context.debit_scope != DebitScope::Home || context.has_recorded_scope;
         let is_rejected =
             matches!(self.resolution, Resolution::Unrecorded(PaymentStatus::Rejected(_)));
         let is_redirected = self.needs_home_region(context)

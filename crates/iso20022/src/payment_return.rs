@@ -21,20 +21,20 @@ use std::collections::HashSet;
 use uuid::Uuid;
 use zledger_types::service::{ReturnCursor, ReturnRequest, TransferRecord};
 use zledger_types::{
-    BankId, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, PaymentDetails, PaymentType, ReturnContent,
-    Transfer, TransferId, is_placeholder, is_reason_code,
+    BankId, Genesis, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, PaymentDetails, PaymentType,
+    ReturnContent, Transfer, TransferId, is_placeholder, is_reason_code,
 };
 
 use crate::amount::read_amount;
-use crate::canonical_form::CanonicalForm;
+use crate::canonical_form::{CanonicalForm, convert_parties};
 use crate::digest::Content;
 use crate::envelope::Envelope;
-use crate::identification::read_id;
-use crate::party::Party;
+use crate::identification::{is_uetr, read_id};
+use crate::party::{NamedAccount, Party};
 use crate::payment::{GroupAgents, check_count, check_totals, list_transactions};
 use crate::query_fields::{QueryContext, QueryType};
 use crate::status_query::{read_group, read_query};
-use crate::terms::Terms;
+use crate::terms::{CREDIT_ACCOUNT_NAMES, DEBIT_ACCOUNT_NAMES, Terms, read_accounts};
 use crate::xml::Element;
 use crate::{
     PaymentStatus, ReasonCode, RoutingContext, StatusQuery, StatusReason, TransactionReport,
@@ -54,6 +54,39 @@ pub struct PaymentReturn {
     is_copy: bool,
     instructing_agent: Party,
     instructed_agent: Party,
+    chain: ReturnChain,
+}
+
+/// What `RtrChain` says about the return's own payee, which is the original's payer.
+#[derive(Debug, Default)]
+struct ReturnChain {
+    agents: Party,
+    /// Those of the debit side and of the credit side.
+    accounts: [Vec<NamedAccount>; 2],
+}
+
+impl ReturnChain {
+    fn read(transaction: &Element) -> Result<Self, StatusReason> {
+        let mut chain = Self::default();
+        let Some(element) = transaction.find_element("RtrChain")? else { return Ok(chain) };
+        for name in ["IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3", "CdtrAgt", "Cdtr/Agt"] {
+            chain.agents.add_agent(element.find_element(name)?)?;
+        }
+        chain.accounts = [
+            read_accounts(element, DEBIT_ACCOUNT_NAMES)?,
+            read_accounts(element, CREDIT_ACCOUNT_NAMES)?,
+        ];
+        Ok(chain)
+    }
+
+    /// Returns whether each ledger account in the chain is that of a return of `original`.
+    fn has_accounts_of(&self, original: &Transfer, genesis: &Genesis) -> bool {
+        let sides = self.accounts.iter().zip([original.credit_account, original.debit_account]);
+        sides.into_iter().all(|(names, account)| {
+            let mut names = names.iter().filter(|name| name.has_ledger_notation(genesis));
+            names.all(|name| name.id == genesis.format_account_id(account))
+        })
+    }
 }
 
 /// A return whose original is known.
@@ -136,14 +169,23 @@ impl PaymentReturn {
     ) -> Result<&'a TransferRecord, PaymentStatus> {
         self.get_request()?;
         records.retain(|record| record.transfer.credit_account.bank() == bank);
-        // Senders choose their ids independently, so `InstdAgt` can be all that tells them apart.
-        let payers = self.instructed_agent.list_members(context.directory).unwrap_or_default();
-        let is_from_payer =
-            |record: &&TransferRecord| payers.contains(&record.transfer.debit_account.bank());
-        if !payers.is_empty() && !records.is_empty() {
+        // Senders choose their ids independently, so the payee can be all that tells them apart.
+        let payers = match self.instructed_agent.list_members(context.directory) {
+            Some(members) if members.is_empty() => {
+                self.chain.agents.list_members(context.directory)
+            }
+            members => members,
+        };
+        let is_from_payer = |record: &&TransferRecord| {
+            let sender = record.transfer.debit_account.bank();
+            payers.as_ref().is_some_and(|it| it.is_empty() || it.contains(&sender))
+                && self.chain.has_accounts_of(&record.transfer, context.genesis)
+        };
+        if !records.is_empty() {
             records.retain(is_from_payer);
             if records.is_empty() {
-                let detail = "the payment with this id was not sent by InstdAgt";
+                let detail =
+                    "the payment with this id was not sent by InstdAgt, or contradicts RtrChain";
                 return Err(withhold_return(ReasonCode::Narrative, detail));
             }
         }
@@ -176,6 +218,10 @@ impl PaymentReturn {
             payment.end_to_end_id.clone_from(&ids.end_to_end_id);
             payment.transaction_id.clone_from(&ids.transaction_id);
             payment.uetr = ids.uetr;
+        } else {
+            // The id of a transfer that was sent as JSON stands for a UETR.
+            let id = original.get_return().map_or(original.id, |link| link.original_id);
+            payment.uetr = is_uetr(&id.into()).then_some(id.0);
         }
         match self.check_terms(original, request.currency == original.currency, context) {
             Ok(deadline_ms) => request.deadline_ms = deadline_ms,
@@ -296,7 +342,7 @@ pub(crate) fn read_returns(
     let (group_agents, group_terms) =
         (GroupAgents::read(header)?, Terms::read_group(header, envelope));
     let read_return = |(index, transaction): (usize, &Element)| {
-        let query = read_query(transaction, group.clone(), QueryType::Return)?;
+        let query = read_query(header, transaction, group.clone(), QueryType::Return)?;
         let return_id = read_return_id(transaction)?.ok_or_else(|| {
             ReasonCode::InvalidFileFormat
                 .with_detail("a return needs an RtrId that is no placeholder")
@@ -305,14 +351,18 @@ pub(crate) fn read_returns(
         let terms = terms.and_then(|terms| terms.add_transaction(transaction));
         let ([instructing_agent, instructed_agent], inherited_agents) =
             group_agents.select_agents(transaction)?;
-        let content = Content::new(transaction, inherited_agents.into_iter());
+        let compute_digest = |transaction: &Element| {
+            let content = Content::new(transaction, inherited_agents.iter().cloned());
+            content.compute_digest(TransferId([0; 16]), [], CanonicalForm::New)
+        };
+        let alternative_digest = convert_parties(transaction).map(|it| compute_digest(&it));
         let payment = PaymentDetails {
             payment_type: PaymentType::Return,
             end_to_end_id: String::new(),
             instruction_id: None,
             transaction_id: None,
             uetr: query.query_fields.ids.uetr.map(Uuid::into_bytes),
-            digest: content.compute_digest(TransferId([0; 16]), [], CanonicalForm::New),
+            digest: compute_digest(transaction),
             rejection_code: None,
             origin: None,
             summary: None,
@@ -326,7 +376,7 @@ pub(crate) fn read_returns(
                 payment: Some(payment),
                 is_flagged: envelope.is_flagged,
             };
-            Ok(ReturnRequest { amount, currency, deadline_ms: None, content })
+            Ok(ReturnRequest { amount, currency, deadline_ms: None, alternative_digest, content })
         });
         Ok(PaymentReturn {
             query,
@@ -335,6 +385,7 @@ pub(crate) fn read_returns(
             is_copy: envelope.is_copy,
             instructing_agent: Party::read_agent(transaction, instructing_agent)?,
             instructed_agent: Party::read_agent(transaction, instructed_agent)?,
+            chain: ReturnChain::read(transaction)?,
         })
     };
     transactions.into_iter().enumerate().map(read_return).collect()

@@ -51,11 +51,17 @@ pub(crate) struct QueryFields {
 struct PartyFields {
     accounts: Vec<NamedAccount>,
     agents: Party,
+    /// The nearest agent, if only the message's header has it. It can agree, but never contradict.
+    inherited_agent: Party,
 }
 
 impl QueryFields {
-    /// Reads the `TxInf` `transaction`.
-    pub fn read(transaction: &Element, query_type: QueryType) -> Result<Self, StatusReason> {
+    /// Reads the `TxInf` `transaction`, whose message has the `GrpHdr` or `Assgnmt` `header`.
+    pub fn read(
+        header: &Element,
+        transaction: &Element,
+        query_type: QueryType,
+    ) -> Result<Self, StatusReason> {
         let id_name = if query_type == QueryType::Status { "ClrSysRef" } else { "OrgnlClrSysRef" };
         let id = transaction.find_text(id_name)?.and_then(|id| id.parse::<uuid::Uuid>().ok());
         let (ids, transfer_id) = (PaymentIds::read(transaction, "Orgnl")?, id.map(Into::into));
@@ -79,8 +85,21 @@ impl QueryFields {
             if agents.list_identifiers().next().is_some() {
                 agents.add_agent(transaction.find_element(nearest_agent_name)?)?;
             }
-            NamedAccount::read(reference, account_name)
-                .map(|it| PartyFields { accounts: it, agents })
+            let mut inherited_agent = Party::default();
+            if transaction.find_element(nearest_agent_name)?.is_none() {
+                inherited_agent.add_agent(header.find_element(
+                    match (query_type, nearest_agent_name) {
+                        (QueryType::Cancellation, "InstgAgt") => "Assgnr/Agt",
+                        (QueryType::Cancellation, _) => "Assgne/Agt",
+                        (_, name) => name,
+                    },
+                )?)?;
+            }
+            NamedAccount::read(reference, account_name).map(|accounts| PartyFields {
+                accounts,
+                agents,
+                inherited_agent,
+            })
         };
         let [debtor_agent_name, creditor_agent_name] = match query_type {
             QueryType::Return => ["InstdAgt", "InstgAgt"],
@@ -104,10 +123,12 @@ impl QueryFields {
         // The id of a transfer that was sent as JSON stands for a UETR.
         let json_id = link.map_or(transfer.id, |link| link.original_id);
         let uetr = payment.as_ref().map_or(Some(json_id.0), |payment| payment.uetr);
+        let has_other_uetr = self.ids.uetr.is_some_and(|it| Some(it.into_bytes()) != uetr)
+            && !link.is_some_and(|link| self.ids.has_uetr_of(link.original_id));
         let amount = Some((transfer.amount, transfer.currency));
         let mismatch = find_failed_check([
             ("ClrSysRef", self.transfer_id.is_some_and(|id| id != transfer.id)),
-            ("OrgnlUETR", self.ids.uetr.is_some_and(|it| Some(it.into_bytes()) != uetr)),
+            ("OrgnlUETR", has_other_uetr),
             ("IntrBkSttlmAmt", self.amounts.iter().any(|&quoted| quoted != amount)),
         ]);
         let mismatch = mismatch.or_else(|| match &payment {
@@ -236,7 +257,10 @@ impl PartyFields {
     /// The ledger keeps nothing of an agent that is no member.
     fn has_other_agent(&self, bank: BankId, context: QueryContext<'_>) -> bool {
         let members = self.agents.list_members(context.directory);
-        members.is_none_or(|members| !members.is_empty() && !members.contains(&bank))
+        let inherited = self.inherited_agent.list_members(context.directory).unwrap_or_default();
+        members.is_none_or(|members| {
+            !members.is_empty() && !members.contains(&bank) && !inherited.contains(&bank)
+        })
     }
 }
 

@@ -190,7 +190,7 @@ fn check_confirmation(document: &Element, summary: &ReportSummary) -> Result<(),
     require_match("Outcome", outcome_count == accepted.count())
 }
 
-/// Returns the element's name if it has the time of a hold's release, which follows its receipt.
+/// Returns the element's name if it has the time of a credit in another region, which follows its receipt.
 fn check_settlement_time(
     transaction: &Element,
     summary: &TransactionSummary,
@@ -287,7 +287,8 @@ fn check_original_ids(
 ) -> Result<Vec<&'static str>, StatusReason> {
     let payment = details.content.payment.as_ref();
     let uetr = payment.map_or(Some(details.original_id.0), |payment| payment.uetr);
-    require_match("OrgnlUETR", ids.uetr.is_none_or(|stated| Some(stated.into_bytes()) == uetr))?;
+    let is_recorded = ids.uetr.is_none_or(|stated| Some(stated.into_bytes()) == uetr);
+    require_match("OrgnlUETR", is_recorded || ids.has_uetr_of(details.original_id))?;
     let mut unverified_names = Vec::new();
     for (name, stated, recorded) in [
         (

@@ -12,7 +12,7 @@
 //!   UETR. A record from before version 3 lacks that date, and contradicts only one that had begun in no
 //!   time zone when it was paid.
 //! - The members among the debtor's and the creditor's agents there. An intermediary that was debited or
-//!   credited instead must also be in `InstgAgt` or `InstdAgt` of the `TxInf`.
+//!   credited instead must also be in `InstgAgt` or `InstdAgt` of the `TxInf`, or in the message's header.
 //!
 //! `OrgnlTxId` can be the substitute that a statement shows for a payment without a `TxId`.
 //!
@@ -45,6 +45,8 @@ pub struct StatusQuery {
     is_truncated: bool,
     /// Each id that the payment can have. If the query is incomplete, it can have others too.
     candidate_ids: Vec<TransferId>,
+    /// The ids that a lower-ranking id of the query determines. A payment with one contradicts it.
+    related_ids: Vec<TransferId>,
     /// The keys of the payments that have the quoted `TxId` beside a UETR that the query omits.
     keys: Vec<PaymentKey>,
     /// By height: the Unix times of the blocks that have records of `candidate_ids`.
@@ -62,7 +64,7 @@ impl StatusQuery {
 
     /// Iterates over the ids to look up.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
-        self.candidate_ids.iter().copied()
+        self.candidate_ids.iter().chain(&self.related_ids).copied()
     }
 
     /// Returns whether `id` is that of a payment that the query can mean.
@@ -128,7 +130,9 @@ impl StatusQuery {
         };
         let cause = match records.iter().filter(is_match).count() {
             2.. => "several payments match",
-            _ if self.is_truncated => "too many payments have this TxId to compare them all",
+            _ if self.is_truncated && self.query_fields.transfer_id.is_none() => {
+                "too many payments have this TxId to compare them all"
+            }
             _ => return Ok(record),
         };
         Err(ReasonCode::Narrative.with_detail(format!("{cause}; give OrgnlUETR or OrgnlClrSysRef")))
@@ -140,12 +144,14 @@ impl StatusQuery {
         context: QueryContext<'_>,
     ) -> Result<&'a TransferRecord, StatusReason> {
         let (mut matches, mut mismatch, mut similar) = (Vec::new(), None, Vec::new());
+        let mut related_mismatch = None;
         for &record in records {
             let is_candidate = self.is_complete && self.candidate_ids.contains(&record.transfer.id);
             match (is_candidate, self.query_fields.find_mismatch(&record.transfer, context)) {
                 (true, None) => matches.push(record),
                 (true, name) => mismatch = mismatch.or(name),
                 (false, None) => similar.push(record),
+                (false, name) if self.is_related(record) => related_mismatch = name,
                 (false, Some(_)) => {}
             }
         }
@@ -158,7 +164,7 @@ impl StatusQuery {
         });
         let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);
         let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
-        let detail = match (&matches[..], mismatch, similar_id) {
+        let detail = match (&matches[..], mismatch.or(related_mismatch), similar_id) {
             ([_, _, ..], ..) => {
                 "several payments match; give ClrSysRef, OrgnlMsgNmId or OrgnlTxRef, or resend the \
                  message"
@@ -201,7 +207,7 @@ impl StatusQuery {
                 "no payment has this TxId, but protocol version 1 kept none beside a UETR; give \
                  OrgnlUETR or ClrSysRef, or resend the message"
             }
-            ([], None, None) if self.is_truncated => {
+            ([], None, None) if self.is_truncated && self.query_fields.transfer_id.is_none() => {
                 "too many payments have one of these ids; give OrgnlUETR or ClrSysRef"
             }
             ([], None, None) => {
@@ -210,6 +216,13 @@ impl StatusQuery {
             }
         };
         Err(ReasonCode::Narrative.with_detail(detail))
+    }
+
+    /// Returns whether `record` has an id of the query, but not the one that outranks it.
+    fn is_related(&self, record: &TransferRecord) -> bool {
+        self.related_ids.contains(&record.transfer.id)
+            || (self.query_fields.transfer_id.is_some()
+                && record.transfer.list_payment_keys().iter().any(|key| self.keys.contains(key)))
     }
 
     /// Returns whether the quoted date, which `record` lacks, had not begun when that was paid.
@@ -258,20 +271,22 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
         return Ok(groups.into_iter().map(create).collect());
     }
     let default_group = groups.first().filter(|_| groups.len() == 1);
+    let header = message.require_element("GrpHdr")?;
     let transactions = list_transactions(message, "TxInf")?.into_iter();
     transactions
-        .map(|element| read_query(element, default_group.cloned(), QueryType::Status))
+        .map(|element| read_query(header, element, default_group.cloned(), QueryType::Status))
         .collect()
 }
 
-/// Reads a `TxInf`.
+/// Reads a `TxInf`, whose message has the `GrpHdr` or `Assgnmt` `header`.
 pub(crate) fn read_query(
+    header: &Element,
     transaction: &Element,
     default_group: Option<MessageHeader>,
     query_type: QueryType,
 ) -> Result<StatusQuery, StatusReason> {
     let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
-    Ok(create_query(QueryFields::read(transaction, query_type)?, group.or(default_group)))
+    Ok(create_query(QueryFields::read(header, transaction, query_type)?, group.or(default_group)))
 }
 
 pub(crate) fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
@@ -292,9 +307,11 @@ fn create_query(mut query_fields: QueryFields, original: Option<MessageHeader>) 
     let is_complete =
         transfer_id.is_some() || (has_own_id && named_type != Some(PaymentType::Return));
     candidate_ids.extend(ids.parse_substitute_id().filter(|_| transfer_id.is_none()));
-    let is_searched = |&it: &PaymentType| transfer_id.is_none() && named_type.unwrap_or(it) == it;
-    for payment_type in PaymentType::ALL.into_iter().filter(is_searched) {
-        candidate_ids.extend(ids.derive_transfer_id(payment_type));
+    let mut related_ids = Vec::from_iter(ids.parse_substitute_id());
+    for payment_type in PaymentType::ALL.into_iter().filter(|&it| named_type.unwrap_or(it) == it) {
+        let own_ids = if transfer_id.is_none() { &mut candidate_ids } else { &mut related_ids };
+        own_ids.extend(ids.derive_transfer_id(payment_type));
+        related_ids.extend(ids.derive_id_without_uetr(payment_type));
         if let (None, Some(id)) = (ids.uetr, transaction_id) {
             let attribute = PaymentAttribute::TransactionId(id, true);
             keys.extend([false, true].map(|flag| attribute.compute_key(payment_type, flag)));
@@ -309,12 +326,14 @@ fn create_query(mut query_fields: QueryFields, original: Option<MessageHeader>) 
         }
     }
     candidate_ids.dedup();
+    related_ids.retain(|id| !candidate_ids.contains(id));
     StatusQuery {
         query_fields,
         original,
         is_complete,
         is_truncated: false,
         candidate_ids,
+        related_ids,
         keys,
         block_times_ms: BTreeMap::new(),
     }

@@ -10,9 +10,9 @@ use crate::schedule::Schedule;
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
-const DEBIT_ACCOUNT_NAMES: [&str; 5] =
+pub(crate) const DEBIT_ACCOUNT_NAMES: [&str; 5] =
     ["DbtrAcct", "DbtrAgtAcct", "PrvsInstgAgt1Acct", "PrvsInstgAgt2Acct", "PrvsInstgAgt3Acct"];
-const CREDIT_ACCOUNT_NAMES: [&str; 5] =
+pub(crate) const CREDIT_ACCOUNT_NAMES: [&str; 5] =
     ["CdtrAcct", "CdtrAgtAcct", "IntrmyAgt1Acct", "IntrmyAgt2Acct", "IntrmyAgt3Acct"];
 
 #[derive(Clone, Debug, Default)]
@@ -73,7 +73,7 @@ fn check_method(method: Option<&str>, cover_agent: Option<&Element>) -> Result<(
     Err(ReasonCode::TransactionNotSupported.with_detail(detail))
 }
 
-fn read_accounts(
+pub(crate) fn read_accounts(
     transaction: &Element,
     names: [&'static str; 5],
 ) -> Result<Vec<NamedAccount>, StatusReason> {

@@ -3,6 +3,9 @@
 //! An answer that takes milliseconds, or waits for the disk, is made in the [read
 //! queues](crate::read_queue), so that it delays no other call.
 
+mod debit_keys;
+mod payment_claims;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -14,10 +17,14 @@ use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
 use zledger_types::service::RemoteAccount;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, PaymentLookup, PriorityClass, ProtocolVersion,
-    RegionId, RequestKey, Transfer, TransferId,
+    AccountId, BankId, CertifiedHead, DebitScope, EventProof, PaymentLookup, PriorityClass,
+    ProtocolVersion, RegionId, RequestKey, Transfer, TransferId,
 };
 
+use self::debit_keys::DebitKeyFetcher;
+pub(crate) use self::debit_keys::{DebitCursor, DebitPage, SharedDebitKeys, compute_fingerprint};
+use self::payment_claims::PaymentClaims;
+pub(crate) use self::payment_claims::{CLAIM_VALIDITY_US, ClaimToken};
 use crate::archive::{is_archive_error, needs_archive, run_without_archive};
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
 use crate::context::Context;
@@ -63,7 +70,7 @@ pub enum Call {
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
     /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
-    /// region. Only release 0.3 sends it.
+    /// region. It is sent only before version 4.
     FindUsedIds(BankId, Vec<TransferId>),
     /// Reads, linearizably, the bank's transfers in the callee's region that match the lookup.
     FindPayments(BankId, PaymentLookup),
@@ -75,6 +82,18 @@ pub enum Call {
     RequestHeads,
     /// Like `ReadCertifiedHead`, with the heads that it depends on.
     ReadCertifiedCut,
+    /// Claims the bank's ids at the leader of the caller's own region.
+    OpenClaims(BankId, Vec<TransferId>),
+    /// Makes those claims final, unless one was yielded.
+    ConfirmClaims(BankId, Vec<TransferId>, ClaimToken),
+    /// Asks the leader of another region to give up its claims on the ids.
+    YieldClaims(BankId, Vec<TransferId>),
+    /// Reads, linearizably, the debit scope that the callee's region has recorded for the bank.
+    ReadDebitScope(BankId),
+    /// Reads, linearizably, the next page of the bank's ISO 20022 payments in the callee's region.
+    ListDebitKeys(BankId, Option<DebitCursor>),
+    /// Reads the times at which the callee credited the bank's transfers from the region.
+    ReadCreditTimes(BankId, RegionId, Vec<TransferId>),
 }
 
 /// The answer to a [`Call`].
@@ -98,9 +117,31 @@ pub enum CallResult {
     DebitedBanks(Vec<BankId>),
     /// See [`Call::ReadCertifiedCut`].
     CertifiedCut(zledger_types::Cut),
+    /// See [`Call::OpenClaims`] and [`Call::ConfirmClaims`]. It is `None` if a claim was yielded.
+    Claims(Option<ClaimToken>),
+    /// See [`Call::YieldClaims`]: the ids that stay claimed.
+    ClaimedIds(Vec<TransferId>),
+    /// See [`Call::ReadDebitScope`].
+    DebitScope(Option<DebitScope>),
+    /// See [`Call::ListDebitKeys`].
+    DebitKeys(DebitPage),
+    /// See [`Call::ReadCreditTimes`].
+    CreditTimes(Vec<(TransferId, u64)>),
 }
 
 impl Call {
+    /// Returns whether the answer must include every block that was committed before the call.
+    fn needs_read_barrier(&self) -> bool {
+        matches!(
+            self,
+            Self::FindUsedIds(..)
+                | Self::FindPayments(..)
+                | Self::YieldClaims(..)
+                | Self::ReadDebitScope(_)
+                | Self::ListDebitKeys(..)
+        )
+    }
+
     /// Answers from this replica's own data.
     pub(crate) fn response(&self, context: &Context) -> io::Result<CallResult> {
         Ok(match *self {
@@ -143,6 +184,19 @@ impl Call {
             Self::ListDebitedBanks => HistoryReader::new(&context.history)
                 .list_debited_banks(context.region())?
                 .map_or(CallResult::Unavailable, CallResult::DebitedBanks),
+            // Only the actor has the claims.
+            Self::OpenClaims(..) | Self::ConfirmClaims(..) | Self::YieldClaims(..) => {
+                CallResult::Unavailable
+            }
+            Self::ReadDebitScope(bank) => CallResult::DebitScope(
+                context.history.get_view().administration.debit_scopes.get(&bank).copied(),
+            ),
+            Self::ListDebitKeys(bank, cursor) => HistoryReader::new(&context.history)
+                .list_debit_keys(bank, cursor)?
+                .map_or(CallResult::Unavailable, CallResult::DebitKeys),
+            Self::ReadCreditTimes(bank, source, ref ids) => CallResult::CreditTimes(
+                HistoryReader::new(&context.history).find_credit_times((bank, source), ids)?,
+            ),
             Self::RequestHeads => {
                 context.activity_count.fetch_add(1, Ordering::Relaxed);
                 CallResult::Unavailable
@@ -178,7 +232,15 @@ pub struct CallMessage {
 impl CallMessage {
     /// Returns whether the message shows a payment to whoever reads it.
     pub(crate) fn contains_transfer(&self) -> bool {
-        matches!(self.body, Body::Result(CallResult::Steps(_) | CallResult::Payments(_)))
+        matches!(
+            self.body,
+            Body::Result(
+                CallResult::Steps(_)
+                    | CallResult::Payments(_)
+                    | CallResult::DebitKeys(_)
+                    | CallResult::CreditTimes(_)
+            )
+        )
     }
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
@@ -196,6 +258,21 @@ impl CallMessage {
             Body::Result(CallResult::Steps(steps)) => {
                 ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
             }
+            Body::Call(
+                Call::OpenClaims(..)
+                | Call::ConfirmClaims(..)
+                | Call::YieldClaims(..)
+                | Call::ReadDebitScope(_)
+                | Call::ListDebitKeys(..)
+                | Call::ReadCreditTimes(..),
+            )
+            | Body::Result(
+                CallResult::Claims(_)
+                | CallResult::ClaimedIds(_)
+                | CallResult::DebitScope(_)
+                | CallResult::DebitKeys(_)
+                | CallResult::CreditTimes(_),
+            ) => ProtocolVersion::V5,
             Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
                 ProtocolVersion::V2
             }
@@ -267,6 +344,8 @@ pub struct CallActor {
     /// At most [`MAX_WAITING_CALL_COUNT`].
     waiting_calls: Vec<WaitingCall>,
     repair: RepairActor,
+    claims: PaymentClaims,
+    debit_key_fetcher: DebitKeyFetcher,
 }
 
 impl CallActor {
@@ -278,6 +357,8 @@ impl CallActor {
             next_expiry_us: 0,
             waiting_calls: Vec::new(),
             repair: RepairActor::new(repair),
+            claims: PaymentClaims::default(),
+            debit_key_fetcher: DebitKeyFetcher::default(),
         }
     }
 
@@ -306,10 +387,42 @@ impl CallActor {
         }
     }
 
+    /// Answers a call about the leader's claims.
+    fn apply_claim_call(&mut self, caller: RegionId, call: Call, now_us: u64) -> CallResult {
+        let (status, region) =
+            (self.context.consensus_actor.get().consensus, self.context.region());
+        match call {
+            _ if !status.is_leader => CallResult::Unavailable,
+            Call::OpenClaims(bank, ids) if caller == region => {
+                let token = self.claims.open_claims((bank, &ids), status.term, now_us);
+                token.map_or(CallResult::Unavailable, |it| CallResult::Claims(Some(it)))
+            }
+            Call::ConfirmClaims(bank, ids, token)
+                if caller == region && token.term == status.term =>
+            {
+                CallResult::Claims(
+                    self.claims.confirm_claims((bank, &ids), token, now_us).then_some(token),
+                )
+            }
+            Call::YieldClaims(bank, ids) => CallResult::ClaimedIds(self.claims.yield_claims(
+                (bank, &ids),
+                caller < region,
+                now_us,
+            )),
+            _ => CallResult::Unavailable,
+        }
+    }
+
     fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
         let queue = match call {
+            Call::OpenClaims(..) | Call::ConfirmClaims(..) | Call::YieldClaims(..) => {
+                let result = self.apply_claim_call(caller.region, call, ports.now().monotonic_us);
+                return self.send_result(caller, id, result, ports);
+            }
             Call::ProveSteps { key: RequestKey { bank, .. }, .. }
             | Call::FindUsedIds(bank, _)
+            | Call::ListDebitKeys(bank, _)
+            | Call::ReadCreditTimes(bank, ..)
             | Call::FindPayments(bank, _) => {
                 (ReadClass::Processor, Requester::Bank(caller.region, bank))
             }
@@ -376,12 +489,13 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(Call::FindUsedIds(..) | Call::FindPayments(..))
-                if self.waiting_calls.len() >= MAX_WAITING_CALL_COUNT =>
+            Body::Call(call)
+                if call.needs_read_barrier()
+                    && self.waiting_calls.len() >= MAX_WAITING_CALL_COUNT =>
             {
                 self.send_result(from, id, CallResult::Unavailable, ports);
             }
-            Body::Call(call @ (Call::FindUsedIds(..) | Call::FindPayments(..))) => {
+            Body::Call(call) if call.needs_read_barrier() => {
                 let (sender, barrier) = oneshot::channel();
                 let timeout_us = self.context.settings.get_request_timeout_us();
                 ports.send(ConsensusInput::Read {
@@ -450,7 +564,8 @@ impl Actor for CallActor {
         let barrier_us =
             (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
         let repair_us = self.repair.poll(&self.context, ports)?;
-        Ok([repair_us, expiry_us, barrier_us].into_iter().flatten().min())
+        let fetch_us = self.debit_key_fetcher.poll_calls(&self.context, ports);
+        Ok([repair_us, fetch_us, expiry_us, barrier_us].into_iter().flatten().min())
     }
 }
 

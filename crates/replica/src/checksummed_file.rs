@@ -11,13 +11,22 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// Returns the contents of the file `name`, if it is intact.
 pub(crate) fn load_checksummed_file(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
-    let bytes = read_contents(&*disk.open(name).ok()?).ok()?;
+    load_contents(disk, name, MAX_FILE_BYTES)
+}
+
+/// Like [`load_checksummed_file`], for contents that grow with the history.
+pub(crate) fn load_large_checksummed_file(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+    load_contents(disk, name, u32::MAX.into())
+}
+
+fn load_contents(disk: &dyn Disk, name: &str, max_bytes: u64) -> Option<Vec<u8>> {
+    let bytes = read_contents(&*disk.open(name).ok()?, max_bytes).ok()?;
     let (hash, contents) = bytes.split_first_chunk()?;
     (*hash == hash_leaf(contents).0).then(|| contents.to_vec())
 }
 
-fn read_contents(file: &dyn File) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
+fn read_contents(file: &dyn File, max_bytes: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.get_length()?.min(max_bytes) as usize];
     file.read_at(0, &mut bytes).map(|()| bytes)
 }
 

@@ -117,4 +117,5 @@ pub(crate) struct MirrorStatus {
 pub(crate) struct CallStatus {
     /// The replicas that could not fill the gap at which a repair of the log waits.
     pub peers_lacking_gap: BTreeSet<u8>,
+    pub debit_keys: crate::calls::SharedDebitKeys,
 }

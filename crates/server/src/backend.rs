@@ -1,5 +1,6 @@
 //! The adapter between the HTTP API and a replica's service.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -16,8 +17,8 @@ use zledger_types::service::{
 use zledger_types::{
     Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
     CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
-    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
-    TransferId,
+    Position, Precondition, PrefixProof, Receipt, RegionId, RemoteLookup, RemotePayments, Request,
+    SignedTreeHead, TransferId,
 };
 
 use crate::HostMonitor;
@@ -96,10 +97,9 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     fn find_remote_payments(
         &self,
         bank: BankId,
-        lookup: PaymentLookup,
-        is_flagged: bool,
-    ) -> impl Reply<Vec<Transfer>> {
-        self.service.find_remote_payments(bank, lookup, is_flagged)
+        request: RemoteLookup,
+    ) -> impl Reply<RemotePayments> {
+        self.service.find_remote_payments(bank, request)
     }
 
     fn cancel_transfers(
@@ -128,12 +128,12 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_transfers(bank, ids)
     }
 
-    fn read_release_times(
+    fn read_credit_times(
         &self,
         bank: BankId,
-        positions: Vec<Position>,
-    ) -> impl Reply<Vec<Option<u64>>> {
-        self.service.read_release_times(bank, positions)
+        transfers: Vec<(RegionId, TransferId)>,
+    ) -> impl Future<Output = BTreeMap<TransferId, u64>> + Send {
+        self.service.read_credit_times(bank, transfers)
     }
 
     fn create_receipts(&self, bank: BankId, positions: Vec<Position>) -> impl Reply<Vec<Receipt>> {

@@ -122,7 +122,8 @@ pub use money::{Amount, AmountError, Currency, CurrencyMap, Tally, UnknownCurren
 pub use note::sign_checkpoint_note;
 pub use packed_holds::PackedHolds;
 pub use payment_key::{
-    PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, Precondition, is_placeholder,
+    PaymentAttribute, PaymentClaim, PaymentKey, PaymentLookup, PaymentRecords, Precondition,
+    RemoteLookup, RemotePayments, is_placeholder,
 };
 pub use performance::{SyncStatus, WriteCounts, WriteStatus};
 pub use proof::{EarlierCheckpoint, EventProof, EventRangeProof, OutcomeProof, TransferProof};

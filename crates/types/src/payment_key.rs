@@ -85,6 +85,35 @@ pub struct PaymentRecords {
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
 }
 
+/// What a region asks the others before it records or rejects the payments of a message.
+#[derive(Clone, Debug, Default)]
+pub struct RemoteLookup {
+    /// The records to read.
+    pub lookup: PaymentLookup,
+    /// Whether the message has a duplicate flag.
+    pub is_flagged: bool,
+    /// The transfer ids that this region would record.
+    pub new_ids: Vec<TransferId>,
+}
+
+/// The result of a [`RemoteLookup`].
+#[derive(Clone, Debug, Default)]
+pub struct RemotePayments {
+    /// The matching transfers of the other regions.
+    pub transfers: Vec<Transfer>,
+    /// Absent if no region was asked to leave the new ids to this one.
+    pub claim: Option<PaymentClaim>,
+}
+
+/// The period in which no other region records the new ids of a [`RemoteLookup`].
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentClaim {
+    /// The regional term.
+    pub term: u64,
+    /// The end, on the monotonic clock of the replica that made the lookup.
+    pub expiry_us: u64,
+}
+
 /// A write's requirement that its bank has recorded no payment with any of `keys` above `height`.
 #[derive(Clone, Debug, Default)]
 pub struct Precondition {
@@ -94,6 +123,8 @@ pub struct Precondition {
     pub keys: Arc<[PaymentKey]>,
     /// If present, the bank must also still have this scope.
     pub debit_scope: Option<DebitScope>,
+    /// If present, the write must also be submitted within this period.
+    pub claim: Option<PaymentClaim>,
 }
 
 /// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.

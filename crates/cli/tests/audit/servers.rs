@@ -87,12 +87,12 @@ fn refuse_request<T>() -> Answer<T> {
 }
 
 impl Backend for ChainBackend {
-    async fn read_release_times(
+    async fn read_credit_times(
         &self,
         _: BankId,
-        positions: Vec<Position>,
-    ) -> Result<Vec<Option<u64>>, ServiceError> {
-        Ok(vec![None; positions.len()])
+        _: Vec<(RegionId, TransferId)>,
+    ) -> BTreeMap<TransferId, u64> {
+        BTreeMap::new()
     }
 
     fn get_status(&self) -> ReplicaStatus {
@@ -207,9 +207,8 @@ impl Backend for ChainBackend {
     async fn find_remote_payments(
         &self,
         _: BankId,
-        _: PaymentLookup,
-        _: bool,
-    ) -> Result<Vec<Transfer>, ServiceError> {
+        _: RemoteLookup,
+    ) -> Result<RemotePayments, ServiceError> {
         refuse_request()
     }
 

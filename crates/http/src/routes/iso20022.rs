@@ -113,7 +113,7 @@ pub(crate) async fn send_message<B: Backend>(
         let reports = transactions.as_deref().unwrap_or_default();
         let settlement_times = match version < ProtocolVersion::V4 {
             true => HashMap::new(),
-            false => read_settlement_times(&service, bank, reports).await?,
+            false => read_settlement_times(&service, bank, reports).await,
         };
         Box::new(move |context| {
             StatusReport {

@@ -149,6 +149,7 @@ fn validate_return(_: &Validator, document: api::ReturnRequest) -> Result<Return
         amount: parse_amount(&amount, currency)?,
         currency,
         deadline_ms: None,
+        alternative_digest: None,
         content,
     })
 }

@@ -7,7 +7,7 @@ use compact_str::CompactString;
 use crate::{ReasonCode, StatusReason};
 
 /// An element. Lookups use local names only.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Element {
     pub namespace: Rc<str>,
     pub name: CompactString,

@@ -74,5 +74,6 @@ fn a_contradicting_detail_selects_no_payment() {
     }
     // The ledger's own id outranks the UETR.
     let report = select(&format!("<OrgnlClrSysRef>{}</OrgnlClrSysRef>", "1".repeat(32)));
-    assert_eq!((report.status, report.transfer_id), (CancellationStatus::NotFound, None));
+    assert!(matches!(report.status, CancellationStatus::Ambiguous(_)));
+    assert_eq!(report.transfer_id, None);
 }

@@ -22,7 +22,7 @@ pub struct Chain {
     pub region_index: u8,
     /// `None` stands for [`DebitScope::Home`].
     pub debit_scope: Option<DebitScope>,
-    /// The records of the other regions, or `None` if one of them does not answer.
+    /// The records of the other regions, or `None` if one of them is cut off.
     pub remote_records: Option<Vec<TransferRecord>>,
 }
 
@@ -80,7 +80,10 @@ impl Chain {
         let ids = query.list_transfer_ids().collect();
         let found = self.find_payments(&PaymentLookup { ids, keys });
         query.add_block_times(&found);
-        let records = Vec::from_iter(found.by_id.values().chain(found.by_key.values()).flatten());
+        let mut records =
+            Vec::from_iter(found.by_id.values().chain(found.by_key.values()).flatten());
+        records.sort_by_key(|record| record.position);
+        records.dedup_by_key(|record| record.position);
         format_status(&query.create_report(&records, ledger.get_query_context()).status)
     }
 
@@ -95,6 +98,7 @@ impl Chain {
             region: RegionId(self.region_index),
             is_home_region: self.region_index == 0,
             debit_scope: self.debit_scope.unwrap_or(DebitScope::Home),
+            has_recorded_scope: self.debit_scope.is_some(),
             version: ledger.version,
             initial_version: ledger.genesis.protocol_version(),
         };
@@ -106,6 +110,12 @@ impl Chain {
             let remote =
                 self.remote_records.clone().map(|records| Self { records, ..Self::default() });
             let transfers = remote.map(|it| it.find_payments(&lookup).into_transfers());
+            // As in a replica, only these payments wait for a region that is cut off.
+            let is_flagged =
+                payments.iter().flat_map(|it| &it.instruction).any(|it| it.is_flagged());
+            let is_required = context.debit_scope == DebitScope::HomeChecked
+                || (context.debit_scope == DebitScope::Any && is_flagged);
+            let transfers = transfers.or((!is_required).then(Vec::new));
             let transfers = transfers.ok_or(ServiceError::Unavailable(String::new()));
             apply_remote_lookup(&mut payments, &found, context, transfers);
         }

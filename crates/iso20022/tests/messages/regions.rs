@@ -135,12 +135,13 @@ fn concurrent_flagged_copies_in_two_regions_are_paid_once() {
     }
 }
 
-/// A known issue: under the scope `any`, no region waits for another to pay an unflagged payment.
+/// The replicas' claims order concurrent copies, which the cluster tests send.
 #[test]
-#[should_panic(expected = "one UETR is paid in two regions")]
 fn unflagged_copies_in_two_regions_are_paid_once_under_the_scope_any() {
     let message = format_message(&[format_payment("EndToEndId=E UETR=1")]);
-    let results = submit_concurrent_copies(&Ledger::new(), &message);
-    let paid_count = results.iter().filter(|(status, _)| status == "ACSC").count();
-    assert!(paid_count <= 1, "one UETR is paid in two regions");
+    let records = record_remotely(ProtocolVersion::LATEST, &message);
+    for scope in [Any, Home, HomeChecked] {
+        let status = submit_at_home(scope, Some(records.clone()), &message);
+        assert_eq!(status, "PDNG DUPL", "one UETR is paid in two regions under {scope:?}");
+    }
 }

@@ -205,13 +205,13 @@ fn the_debit_scope_decides_where_a_new_payment_is_paid() {
     let home = format_payment("EndToEndId=E UETR=1");
     let remote = home.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
     let [paid, refused, withheld] = ["ACSC", "PDNG NARR", "PDNG DUPL"];
-    // The other regions lack the payment, have it, and do not answer.
+    // The other regions lack the payment, have it, and are cut off.
     for (scope, region_index, is_flagged, expected_statuses) in [
-        (Home, 0, true, [paid; 3]),
+        (Home, 0, true, [paid, withheld, paid]),
         (Home, 1, false, [refused; 3]),
         (HomeChecked, 0, false, [paid, withheld, withheld]),
         (HomeChecked, 1, false, [refused; 3]),
-        (Any, 1, false, [paid; 3]),
+        (Any, 1, false, [paid, withheld, paid]),
         (Any, 1, true, [refused, withheld, withheld]),
         (Any, 0, true, [paid, withheld, withheld]),
     ] {
@@ -331,4 +331,21 @@ fn every_form_of_the_duplicate_flag_withholds_a_resend() {
         let resend = format!("<Envelope>{header}{resend}</Envelope>");
         assert_eq!(submit_messages([&original, &resend]), ["ACSC", expected], "{header}");
     }
+}
+
+#[test]
+fn a_resend_may_have_a_version_that_adds_a_type_to_the_date_of_a_document() {
+    let typed = "<Tp><Cd>INDA</Cd></Tp><Dt>2026-01-04</Dt>";
+    let messages = ["2026-01-04", typed, &typed.replace("04", "05")].map(|date| {
+        let document = format!("<RfrdDocInf><RltdDt>{date}</RltdDt></RfrdDocInf>");
+        edit_message(&[(
+            "</CdtTrfTxInf>",
+            &format!("<RmtInf><Strd>{document}</Strd></RmtInf></CdtTrfTxInf>"),
+        )])
+    });
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    assert_eq!(
+        messages.map(|it| chain.submit_message(&ledger, &it)),
+        ["ACSC", "ACSC", "RJCT AM05"]
+    );
 }

@@ -212,3 +212,18 @@ fn only_a_return_is_rejected_for_its_amount_without_a_receipt() {
     assert!(is_proven("AM09", "pacs.004") && !is_proven("AM09", "pacs.008"));
     assert!(!is_proven("AG09", "pacs.004") && !is_proven("NARR", "pacs.004"));
 }
+
+#[test]
+fn a_resend_may_have_a_version_that_wraps_its_parties() {
+    let [old, new, other] =
+        ["<Nm>A</Nm>", "<Pty><Nm>A</Nm></Pty>", "<Pty><Nm>B</Nm></Pty>"].map(|party| {
+            let reference = format!("<OrgnlTxRef><Dbtr>{party}</Dbtr></OrgnlTxRef></TxInf>");
+            format_returns("", &[("R", 1)]).replace("</TxInf>", &reference)
+        });
+    for messages in [[&old, &new, &other], [&new, &old, &other]] {
+        let mut history = ReturnHistory::new();
+        let statuses = messages.map(|it| format_status(&history.create_reports(it)[0].status));
+        assert_eq!(statuses, ["ACSC", "ACSC", "RJCT AM05"]);
+        assert_eq!(history.returns.records.len(), 1);
+    }
+}

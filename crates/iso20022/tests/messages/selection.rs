@@ -7,7 +7,9 @@ use zledger_types::{BankId, ProtocolVersion, TransferId};
 use crate::cancellation::parse_cancellations;
 use crate::resends::format_payment;
 use crate::status::parse_query;
-use crate::support::{Ledger, format_message, format_status};
+use crate::support::{
+    Ledger, UETR, edit_message, format_account, format_agent, format_message, format_status,
+};
 use crate::versions::create_chain;
 
 /// Returns the transfer that a cancellation by the sender and a return by the receiver select, if their
@@ -68,4 +70,61 @@ fn a_query_that_matches_a_settled_and_a_held_payment_has_the_status_of_neither()
     let report = parse_query("<OrgnlTxId>T</OrgnlTxId>")
         .create_report(&Vec::from_iter(&records), ledger.get_query_context());
     assert_eq!(format_status(&report.status), "PDNG NARR");
+}
+
+#[test]
+fn a_return_selects_only_a_payment_from_the_payee_of_its_chain() {
+    let records = &create_records()[..1];
+    for (chain, is_selected) in [
+        (format_agent("CdtrAgt", "AAAASGSG"), true),
+        (format_agent("CdtrAgt", "ZZZZSGSG"), true),
+        (format_agent("IntrmyAgt1", "AAAASGSG") + &format_agent("CdtrAgt", "BBBBSGSG"), true),
+        (format_account("DbtrAcct", "fra:3:30") + &format_account("CdtrAcct", "sg:1:10"), true),
+        (format_agent("CdtrAgt", "BBBBSGSG"), false),
+        (format!("<Cdtr>{}</Cdtr>", format_agent("Agt", "BBBBSGSG")), false),
+        (format_account("CdtrAcct", "sg:1:11"), false),
+        (format_account("DbtrAcct", "fra:3:31"), false),
+    ] {
+        let ids = format!("<OrgnlTxId>T</OrgnlTxId><RtrChain>{chain}</RtrChain>");
+        assert_eq!(select_transfers(&ids, records, false)[1].is_some(), is_selected, "{chain}");
+    }
+}
+
+#[test]
+fn a_query_with_one_known_and_one_unknown_id_denies_no_payment() {
+    let (uetr, id) = (format!("<OrgnlUETR>{UETR}</OrgnlUETR>"), "<OrgnlTxId>T</OrgnlTxId>");
+    let reference = format!("<ClrSysRef>{}</ClrSysRef>", "1".repeat(32));
+    for (own_ids, query, expected) in [
+        ("TxId=T UETR=0f8fad5b", format!("{uetr}{reference}"), "PDNG NARR"),
+        ("TxId=T UETR=1", format!("{id}{reference}"), "PDNG NARR"),
+        ("TxId=T", format!("{id}{reference}"), "PDNG NARR"),
+        ("TxId=T", format!("{id}{uetr}"), "PDNG NARR"),
+        // Two UETRs tell payments with one `TxId` apart.
+        ("TxId=T UETR=1", format!("{id}{uetr}"), "PDNG AG09"),
+    ] {
+        let message = format_message(&[format_payment(&format!("EndToEndId=E {own_ids}"))]);
+        let chain = create_chain(ProtocolVersion::LATEST, &message);
+        assert_eq!(chain.respond_to_query(&Ledger::new(), &query), expected, "{own_ids}: {query}");
+    }
+}
+
+#[test]
+fn a_query_inherits_the_intermediary_in_its_group_header() {
+    let (ledger, chain) =
+        (Ledger::new(), create_chain(ProtocolVersion::LATEST, &edit_message(&[])));
+    let debtor_agent = format_agent("DbtrAgt", "BBBBSGSG");
+    for (bic, expected) in [("AAAASGSG", "ACSC"), ("CCCCDEFF", "PDNG NARR")] {
+        let message = format!(
+            "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId>{}</GrpHdr><TxInf><OrgnlUETR>{UETR}\
+             </OrgnlUETR><OrgnlTxRef>{debtor_agent}</OrgnlTxRef></TxInf></FIToFIPmtStsReq>",
+            format_agent("InstgAgt", bic)
+        );
+        let Ok(Body::StatusQueries(mut queries)) = parse_message(message.as_bytes()).unwrap().body
+        else {
+            panic!("expected a pacs.028: {message}");
+        };
+        let report =
+            queries.remove(0).create_report(&[&chain.records[0]], ledger.get_query_context());
+        assert_eq!(format_status(&report.status), expected);
+    }
 }

@@ -332,6 +332,7 @@ fn a_resend_does_not_depend_on_the_time() {
         region: RegionId(0),
         is_home_region: true,
         debit_scope: DebitScope::Home,
+        has_recorded_scope: false,
         version,
         initial_version: version,
     };

@@ -147,7 +147,7 @@ impl Intake {
             let (is_first, is_last) = (index == 0, remaining.len() == 0);
             let guarded_keys = guarded_keys.clone();
             let submission =
-                Submission { covered_height, requests, guarded_keys, queued_at_us: None };
+                Submission { covered_height, requests, guarded_keys, ..Submission::default() };
             let header = PartHeader { is_first, is_last, ..whole.header };
             let part = Part { header, submission, ..whole };
             self.scheduled.insert((get_time_ns(index), self.scheduled_count), part);

@@ -126,6 +126,9 @@ pub struct Submission {
     /// The monotonic time at which this replica's service queued it. `None` once it is forwarded.
     #[serde(skip)]
     pub(crate) queued_at_us: Option<u64>,
+    /// If present, only the leader of this term may get it.
+    #[serde(skip)]
+    pub(crate) required_term: Option<u64>,
 }
 
 impl Submission {

@@ -22,7 +22,9 @@ impl ConsensusActor {
         }
         let Some(leader) = status.leader else { return };
         for (submission_id, submission) in self.submissions.take_unsent() {
-            if leader != self.context.replica() && submission.is_member_command() {
+            if (leader != self.context.replica() && submission.is_member_command())
+                || submission.required_term.is_some_and(|term| term != status.term)
+            {
                 self.submissions.handle_response(submission_id, Err(SubmitError::StaleLookup));
                 continue;
             }

@@ -8,10 +8,11 @@ use std::io;
 use zledger_types::service::TransferRecord;
 use zledger_types::{
     BankId, DebitScope, Event, Genesis, PaymentKey, PaymentLookup, PaymentRecords, Position,
-    Precondition, ProtocolVersion, RegionId, RequestKey, Transfer, get_unix_ms,
+    Precondition, ProtocolVersion, RegionId, RequestKey, Transfer, TransferId, get_unix_ms,
 };
 
 use super::{History, HistoryReader, Side, unpack_position};
+use crate::calls::{DebitCursor, DebitPage, compute_fingerprint};
 
 /// For each bank id up to the highest founding one, whether it is that of a founding bank. Execution
 /// asks for each credit, which is too often for a search in the genesis.
@@ -130,6 +131,56 @@ impl HistoryReader<'_> {
             banks.insert(candidates[index]);
         })?;
         Ok(Some(Vec::from_iter(banks)))
+    }
+
+    /// Returns the next ISO 20022 payments after `cursor` that this region has recorded for `bank`, whose
+    /// home is another region. It is `None` while this region may record more of them.
+    pub fn list_debit_keys(
+        &mut self,
+        bank: BankId,
+        cursor: Option<DebitCursor>,
+    ) -> io::Result<Option<DebitPage>> {
+        const PAGE_PAYMENT_COUNT: usize = 256;
+        let (administration, genesis) = (&self.view.administration, &*self.history.genesis);
+        // Only an upgraded ledger has the key, and an index that is not verified yet covers no block.
+        if self.height() == 0
+            || genesis.protocol_version() >= ProtocolVersion::V4
+            || administration.get_debit_scope(genesis, bank) == DebitScope::Any
+        {
+            return Ok(None);
+        }
+        let readmission_count = administration.readmissions.records.len();
+        let cursor = cursor.filter(|it| it.readmission_count == readmission_count);
+        let mut candidates = self.list_candidates(bank, &[PaymentKey::REMOTE_DEBIT])?;
+        candidates.retain(|&(position, _)| cursor.is_none_or(|it| position > it.position));
+        let is_last = candidates.len() <= PAGE_PAYMENT_COUNT;
+        let mut page = DebitPage { fingerprints: Vec::new(), cursor, is_last };
+        for (position, key) in candidates.into_iter().rev().take(PAGE_PAYMENT_COUNT) {
+            let event = self.read_candidate(position, bank, key)?;
+            if let Some(transfer) = event.as_ref().and_then(Event::get_transfer) {
+                let keys = transfer.list_payment_keys().into_iter().map(|key| key.0);
+                page.fingerprints.extend(keys.chain([transfer.id.0]).map(compute_fingerprint));
+            }
+            page.cursor = Some(DebitCursor { readmission_count, position });
+        }
+        Ok(Some(page))
+    }
+
+    /// Returns the time of each credit among the transfers `ids` that `bank` has sent from `source`.
+    pub fn find_credit_times(
+        &mut self,
+        (bank, source): (BankId, RegionId),
+        ids: &[TransferId],
+    ) -> io::Result<Vec<(TransferId, u64)>> {
+        let keys = Vec::from_iter(ids.iter().map(|&id| RequestKey { bank, id }));
+        let events = self.find_transfer_events(&keys)?.into_iter();
+        let times_ms = events.filter_map(|(_, _, time_ms, event)| match event {
+            Event::Decision { transfer, refusal: None, .. } => {
+                (transfer.debit_account.region() == source).then_some((transfer.id, time_ms))
+            }
+            _ => None,
+        });
+        Ok(times_ms.collect())
     }
 
     fn read_block_time(

@@ -348,23 +348,6 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Returns the time of the block that released the hold at `position`, if one did.
-    pub fn find_release_time(&mut self, position: Position) -> io::Result<Option<u64>> {
-        let source = self.read_event(position)?;
-        let event = source.get_event(position.index)?;
-        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
-            (&event, event.get_transfer())
-        else {
-            return Ok(None);
-        };
-        match self.find_resolution(transfer, sequence)? {
-            Some(Resolution { kind: ResolutionKind::Release, position }) => {
-                Ok(Some(self.read_event(position)?.get_header().time_ms))
-            }
-            _ => Ok(None),
-        }
-    }
-
     fn get_hold_status(&mut self, transfer: &Transfer, sequence: u64) -> io::Result<Status> {
         let position = match self.find_resolution(transfer, sequence)? {
             None => {

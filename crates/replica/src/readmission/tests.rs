@@ -66,7 +66,8 @@ fn create_return(original: &Transfer) -> Transfer {
         is_flagged: false,
     };
     let Transfer { amount, currency, .. } = *original;
-    let request = ReturnRequest { amount, currency, deadline_ms: None, content };
+    let request =
+        ReturnRequest { amount, currency, deadline_ms: None, alternative_digest: None, content };
     ReturnCursor::new(record).unwrap().create_transfer(&request).unwrap()
 }
 

@@ -1,5 +1,7 @@
 //! Reads of accounts and transfers.
 
+mod remote_payments;
+
 use std::io;
 use std::sync::Arc;
 
@@ -7,19 +9,17 @@ use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::service::{RemoteAccount, ServiceError, TransferRecord};
 use zledger_types::{
-    Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
-    RegionId, RequestKey, Transfer, TransferId,
+    Account, AccountId, BankId, PaymentLookup, PaymentRecords, Position, Receipt, RequestKey,
+    TransferId,
 };
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::HistoryReader;
-use crate::{CallInput, ExecutorInput, Ports};
+use crate::{ExecutorInput, Ports};
 
 /// How long one mirror replica may take before the next is asked.
 const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
-/// The time that one id or key of a lookup, and its share of the result, take on a link of 256 kbit/s.
-const LOOKUP_KEY_TRANSMISSION_US: u64 = 1_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
@@ -120,18 +120,6 @@ impl<P: Ports> Service<P> {
         .await
     }
 
-    /// Reads the time at which each of the holds of `bank` at `positions` was released.
-    pub async fn read_release_times(
-        &self,
-        bank: BankId,
-        positions: Vec<Position>,
-    ) -> Result<Vec<Option<u64>>, ServiceError> {
-        self.read_blocks(bank, positions.len(), &mut Vec::new(), move |reader| {
-            positions.iter().map(|&position| reader.find_release_time(position)).collect()
-        })
-        .await
-    }
-
     /// Reads payments of the sender `bank` as far as this replica has executed, which includes
     /// whatever an earlier linearizable read has seen.
     pub async fn find_payments(
@@ -146,66 +134,6 @@ impl<P: Ports> Service<P> {
             reader.find_payments(bank, &lookup)
         })
         .await
-    }
-
-    /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions that may have debited it, or in all others if `is_flagged`. It fails unless each of
-    /// those answers.
-    pub async fn find_remote_payments(
-        &self,
-        bank: BankId,
-        lookup: PaymentLookup,
-        is_flagged: bool,
-    ) -> Result<Vec<Transfer>, ServiceError> {
-        let (context, view) = (&self.context, self.context.history.get_view());
-        // `may_have_debits` ignores JSON transfers, which can be the original of a flagged payment.
-        let is_checked = |it| {
-            it != context.region() && (is_flagged || view.administration.may_have_debits(it, bank))
-        };
-        let regions = || context.genesis.region_ids().filter(|&it| is_checked(it));
-        let create_error = |region| {
-            let name = context.genesis.get_region_name(region);
-            ServiceError::Unavailable(format!("{name} has not answered"))
-        };
-        let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
-        if let Some(region) = regions().find(|&it| has_alarm(it) || has_alarm(context.region())) {
-            return Err(ServiceError::Unavailable(format!(
-                "an alarm has stopped the link to {}; the treasury must first give the bank the \
-                 debit scope home",
-                context.genesis.get_region_name(region)
-            )));
-        }
-        if let Some(region) = regions().find(|&it| self.is_unreachable(it)) {
-            return Err(create_error(region));
-        }
-        // It covers the callee's read, the round trip and one retransmission, and `lookup`.
-        let timeout_us = context.settings.get_request_timeout_us()
-            + 2 * 1000 * context.get_link_settings(&view).enter_rtt_ms
-            + (lookup.ids.len() + lookup.keys.len()) as u64 * LOOKUP_KEY_TRANSMISSION_US;
-        let start_call = |region| {
-            let (to, (reply, receiver)) = (Address { region, replica: None }, oneshot::channel());
-            let call = Call::FindPayments(bank, lookup.clone());
-            self.ports.send(CallInput::Start { to, call, timeout_us, reply });
-            (region, receiver)
-        };
-        let mut transfers = Vec::new();
-        for (region, receiver) in Vec::from_iter(regions().map(start_call)) {
-            match receiver.await {
-                Ok(CallResult::Payments(found)) => transfers.extend(found),
-                _ => return Err(create_error(region)),
-            }
-        }
-        Ok(transfers)
-    }
-
-    /// Returns whether a call to `region` could only time out. The link's mode alone does not show
-    /// that: an autonomous link that is slow or has a detour still carries calls.
-    fn is_unreachable(&self, region: RegionId) -> bool {
-        let link = self.context.history.get_view().peers[region.index()].link;
-        let gateway = self.context.gateway.get();
-        link.mode == LinkMode::Autonomous
-            && gateway.round_trips_ms.get(region.index()).copied().flatten().is_none()
-            && !gateway.detours.contains_key(&region)
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.

@@ -185,6 +185,7 @@ impl<P: Ports> Service<P> {
             }
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
+            self.check_debit_scope_command(&submission.requests).await?;
             let admission = self.check_admission(bank, &submission.requests);
             // An older lookup can have missed a resend, or the end of the refusal's cause.
             if admission.is_err() && !std::mem::replace(&mut is_lookup_current, true) {
@@ -270,6 +271,14 @@ impl<P: Ports> Service<P> {
         submission: &mut Submission,
     ) -> Result<(), ServiceError> {
         submission.guarded_keys = precondition.keys.clone();
+        submission.required_term = precondition.claim.map(|claim| claim.term);
+        if precondition.claim.is_some_and(|claim| {
+            claim.term != self.context.consensus_actor.get().consensus.term
+                || claim.expiry_us <= self.ports.now().monotonic_us
+        }) {
+            let cause = "the claim on the payments' ids against the other regions has ended";
+            return Err(ServiceError::PreconditionFailed(cause.to_owned()));
+        }
         let is_met = precondition.keys.is_empty()
             || self.read_history(precondition.keys.len(), |reader| {
                 reader.meets_precondition(bank, precondition)

@@ -28,7 +28,7 @@ fn conditional_write_is_refused_only_after_a_later_record_of_its_key() {
             CredentialId::default(),
             vec![build_transfer(0, get_account(0, 2))],
             ReceiptMode::Shared,
-            Precondition { height, keys: keys.clone().into(), debit_scope: None },
+            Precondition { height, keys: keys.clone().into(), debit_scope: None, claim: None },
         ));
         match height {
             0 => assert!(matches!(result, Err(ServiceError::PreconditionFailed(_))), "{result:?}"),
@@ -58,7 +58,7 @@ fn conditional_write_is_refused_after_a_change_of_scope_that_its_replica_has_not
             CredentialId::default(),
             vec![build_transfer(0, get_account(0, 2))],
             ReceiptMode::Shared,
-            Precondition { height: 0, keys, debit_scope: Some(scope) },
+            Precondition { height: 0, keys, debit_scope: Some(scope), claim: None },
         )
     };
     let mut write = std::pin::pin!(submit_transfer(DebitScope::Home));
@@ -68,4 +68,28 @@ fn conditional_write_is_refused_after_a_change_of_scope_that_its_replica_has_not
     let result = region.run_to_completion(write);
     assert!(matches!(result, Err(ServiceError::PreconditionFailed(_))), "{result:?}");
     region.run_to_completion(submit_transfer(DebitScope::HomeChecked)).unwrap();
+}
+
+#[test]
+fn conditional_write_is_refused_after_the_end_of_its_claim() {
+    let mut region = Region::create(3, 0);
+    let leader = region.wait_for_leader();
+    let (service, term) = (region.get_service(leader), region.get_status(leader).term);
+    for (term, expiry_us, is_valid) in
+        [(term - 1, u64::MAX, false), (term, 0, false), (term, u64::MAX, true)]
+    {
+        let claim = Some(zledger_types::PaymentClaim { term, expiry_us });
+        let result = region.run_to_completion(service.submit_conditionally(
+            CredentialId::default(),
+            vec![build_transfer(0, get_account(0, 2))],
+            ReceiptMode::Shared,
+            Precondition { claim, ..Precondition::default() },
+        ));
+        match is_valid {
+            true => assert!(result.is_ok(), "{result:?}"),
+            false => {
+                assert!(matches!(result, Err(ServiceError::PreconditionFailed(_))), "{result:?}")
+            }
+        }
+    }
 }

@@ -2,8 +2,8 @@
 
 use zledger_replica::{ConsensusInput, Leadership, Ports};
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, BankId, Control, CredentialId, PaymentLookup,
-    ProtocolVersion, RegionId, Request, TransferId,
+    AdminAction, AdminRequest, Alarm, AlarmKind, BankId, Control, CredentialId, ProtocolVersion,
+    RegionId, RemoteLookup, Request, TransferId,
 };
 
 use crate::region::Region;
@@ -35,7 +35,8 @@ fn propose_control(region: &mut Region, control: Control) {
 fn list_lookup_results(region: &mut Region, bank: BankId) -> [bool; 2] {
     let service = region.get_service(0);
     [false, true].map(|is_flagged| {
-        let lookup = service.find_remote_payments(bank, PaymentLookup::default(), is_flagged);
+        let lookup =
+            service.find_remote_payments(bank, RemoteLookup { is_flagged, ..Default::default() });
         region.run_to_completion(lookup).is_ok()
     })
 }

@@ -24,6 +24,8 @@ pub struct ReturnRequest {
     pub currency: Currency,
     /// See [`Transfer::deadline_ms`].
     pub deadline_ms: Option<u64>,
+    /// For a pacs.004: its digest in another version of the schema, if that differs.
+    pub alternative_digest: Option<[u8; 8]>,
     /// The rest of the request.
     pub content: ReturnContent,
 }
@@ -41,15 +43,12 @@ impl ReturnRequest {
         let Some(ReturnDetails { content: recorded, .. }) = transfer.get_return() else {
             return false;
         };
-        let [sent, recorded] = [&self.content, recorded].map(|content| {
-            (
-                &content.return_id,
-                &content.reason_code,
-                &content.text,
-                content.payment.as_ref().map(|payment| payment.digest),
-            )
-        });
-        sent == recorded && (transfer.amount, transfer.currency) == (self.amount, self.currency)
+        let contents = [&self.content, recorded];
+        let [sent, recorded] = contents.map(|it| (&it.return_id, &it.reason_code, &it.text));
+        let [sent_digest, digest] = contents.map(|it| it.payment.as_ref().map(|it| it.digest));
+        sent == recorded
+            && (sent_digest == digest || (digest.is_some() && self.alternative_digest == digest))
+            && (transfer.amount, transfer.currency) == (self.amount, self.currency)
     }
 }
 
@@ -175,7 +174,16 @@ mod tests {
             payment: None,
             is_flagged: false,
         };
-        (original, ReturnRequest { amount, currency, deadline_ms: None, content })
+        (
+            original,
+            ReturnRequest {
+                amount,
+                currency,
+                deadline_ms: None,
+                alternative_digest: None,
+                content,
+            },
+        )
     }
 
     #[test]

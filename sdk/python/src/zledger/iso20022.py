@@ -166,7 +166,8 @@ def _is_named_by(request: Element, event: Event) -> bool:
             return str(UUID(read_text(name))) in _describe_ids(event)
     # Protocol version 1 does not record these ids in full.
     return event.payment is None or (
-        read_text("TxId") == event.payment.transaction_id
+        # A statement has the transfer id in place of a missing `TxId`.
+        read_text("TxId") == (event.payment.transaction_id or UUID(str(event.fields["id"])).hex)
         or read_text("EndToEndId") == event.payment.end_to_end_id
     )
 

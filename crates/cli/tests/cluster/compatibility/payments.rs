@@ -280,13 +280,14 @@ async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_a
     assert_eq!(list_checked_banks(&cluster).await, [2]);
     // The answer of fra does not cover the debits under a later scope.
     for scope in ["any", "home_checked"] {
-        cluster.run_text(&format!("admin bank set 1 --debit-scope {scope}")).await;
+        cluster.run_text(&format!("admin bank set 1 --debit-scope {scope} --region sg")).await;
     }
     let local = Payment::new("sg:1:1", "sg:2:1", 1);
     assert_eq!(cluster.send_payments(&[&local]).await, ["PDNG DUPL"]);
     cluster.run_text("admin bank set 1 --debit-scope home --region sg").await;
     assert_eq!(cluster.send_payments(&[&local]).await, ["ACSC"]);
     let later = replace_uetrs(&new, true);
+    cluster.run_text("admin bank set 2 --debit-scope home_checked --region sg").await;
     assert_eq!(send_home(&later).await, "PDNG DUPL");
     cluster.run_text("admin bank set 2 --debit-scope home --region sg").await;
     assert_eq!(send_home(&later).await, "ACSC");
@@ -328,11 +329,43 @@ async fn query_with_the_date_of_a_version_2_payment_is_answered() {
     }
 }
 
-/// A known issue: before version 4, every bank has the scope `any`.
 #[tokio::test]
-#[should_panic(expected = "one UETR is paid in two regions")]
 async fn unflagged_resend_in_another_region_is_not_paid_before_version_4() {
-    assert_remote_payment_is_not_paid_again(&start_set("0.3.0-payments", |_| ()).await).await;
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    wait_for_other_region(&cluster).await;
+    assert_remote_payment_is_not_paid_again(&cluster).await;
+}
+
+/// Returns once a restart of `sg` would find the keys of the payments that `fra` has debited.
+async fn wait_for_debit_keys(cluster: &TestCluster) {
+    let directory = zledger_config::layout::get_replica_directory(cluster.get_directory(), "sg", 0);
+    let path = directory.join("data/debit-keys");
+    wait_until("sg has stored the keys", async || path.exists()).await;
+}
+
+#[tokio::test]
+async fn outage_stops_no_new_payment_of_a_bank_that_another_region_has_debited() {
+    let cluster = start_activated_set().await;
+    wait_for_debit_keys(&cluster).await;
+    cut_link(&cluster).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+    cluster.restart_replicas(&replicas).await;
+    let new = format_message(&[&Payment::new("sg:2:1", "sg:1:1", 1)]);
+    assert_eq!(submit_to_region(&cluster, ("bank-2", "sg"), &new).await, "ACSC");
+    assert_remote_payment_is_not_paid_again(&cluster).await;
+}
+
+/// A known issue: a cut-off region may have the original as a JSON transfer, which has no scope.
+#[tokio::test]
+#[should_panic(expected = "the outage stops a local payment")]
+async fn outage_stops_no_flagged_local_payment() {
+    let cluster = start_activated_set().await;
+    cut_link(&cluster).await;
+    let message = format_message(&[&Payment::new("sg:1:1", "sg:2:1", 7)]).replace(">E<", ">F<");
+    let status = submit_text(&cluster, &add_flag(&message)).await;
+    assert_eq!(status, "ACSC", "the outage stops a local payment");
 }
 
 /// A known issue: a region that is stopped before its answer counts as having no payments.
@@ -390,7 +423,7 @@ async fn return_and_cancellation_need_no_answer_from_another_region() {
     let held = Payment { uetr: held.id, ..Payment::new("sg:2:1", "fra:1:1", 3) };
     let format_own_return = |id, amount| format_returns(&[format_return(id, &received, amount)]);
     for (message, expected) in [
-        (format_message(&[&Payment::new("sg:2:1", "sg:1:1", 1)]), "PDNG DUPL"),
+        (add_flag(&format_message(&[&Payment::new("sg:2:1", "sg:1:1", 1)])), "PDNG DUPL"),
         (format_own_return("A", 4), "ACSC"),
         (add_flag(&format_own_return("B", 6)), "ACSC"),
         (format_cancellation(&[&held]), "ACCR"),

@@ -298,8 +298,8 @@ async fn submit_to_other_region(
 
 /// Starts a cluster in which bank 1 may debit any region, and whose link stays connected whatever its
 /// delay is.
-async fn start_connected_cluster() -> TestCluster {
-    let cluster = start_cluster(1).await;
+async fn start_connected_cluster(replica_count: u8) -> TestCluster {
+    let cluster = start_cluster(replica_count).await;
     cluster.open_account("fra:1:1", 100_000).await;
     cluster.run_text("admin bank set 1 --debit-scope any").await;
     let thresholds = "--silence-timeout-ms 3600000 --rtt-window-ms 3600000 --enter-rtt-ms 2000";
@@ -333,7 +333,7 @@ async fn wait_for_remote_original(cluster: &TestCluster, message: &str) {
 
 #[tokio::test]
 async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
-    let cluster = start_connected_cluster().await;
+    let cluster = start_connected_cluster(1).await;
     for rtt_ms in [10.0, 1500.0] {
         let link = cluster.controller.get_link(super::REGIONS).await.unwrap();
         cluster
@@ -380,7 +380,7 @@ async fn remote_lookup_takes_a_detour_or_a_slow_autonomous_link() {
 
 #[tokio::test]
 async fn flagged_payment_is_withheld_while_another_region_is_silent_or_cut_off() {
-    let cluster = start_connected_cluster().await;
+    let cluster = start_connected_cluster(1).await;
     let resend = prepare_remote_resend(&cluster).await;
     let replica = cluster.wait_for_leader("sg", None).await;
     cluster.controller.pause(&replica).await.unwrap();
@@ -441,4 +441,55 @@ async fn remote_lookup_finds_a_cancelled_payment() {
     .await;
     assert_eq!(cluster.send_payments(&[&original]).await, ["RJCT DS02"]);
     assert_eq!(cluster.get_balances("fra:3:1").await, (1000, 0));
+}
+
+#[tokio::test]
+async fn connected_regions_pay_one_unflagged_uetr_once() {
+    const PAYMENT_COUNT: u64 = 10;
+    let cluster = start_connected_cluster(3).await;
+    let link = cluster.controller.get_link(super::REGIONS).await.unwrap();
+    let slow_link = LinkConditions { rtt_ms: 100.0, ..link };
+    cluster.controller.set_link(super::REGIONS, slow_link).await.unwrap();
+    for _ in 0..PAYMENT_COUNT {
+        let original = format_payment("M", "EndToEndId=E UETR");
+        let copy = original.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+        let (status, copy_status) =
+            tokio::join!(submit_text(&cluster, &original), wait_for_remote_status(&cluster, &copy));
+        assert!(status != "ACSC" || copy_status == "DUPL", "one UETR is paid in two regions");
+        wait_until("one region has the payment", async || {
+            submit_text(&cluster, &original).await == "ACSC"
+                || wait_for_remote_status(&cluster, &copy).await == "ACSC"
+        })
+        .await;
+    }
+    wait_until("no hold is open", async || cluster.get_balances("fra:1:1").await.1 == 0).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1000 + PAYMENT_COUNT, 0));
+    for index in 0..3 {
+        let client = cluster.pin_client("bank-1", &zledger_testbed::ReplicaName::new("sg", index));
+        let message = format_payment("M", "EndToEndId=E UETR");
+        wait_until("a payment settles through each replica", async || {
+            let statuses = super::payment::send_message(&client, message.clone()).await;
+            statuses.is_ok_and(|statuses| statuses == ["ACSC"])
+        })
+        .await;
+    }
+
+    // The scope `home` does not hide the earlier payments of `fra`.
+    let original = format_payment("M", "EndToEndId=E UETR").replace(BICS[1], BICS[2]);
+    let copy = original.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+    wait_until("fra pays", async || wait_for_remote_status(&cluster, &copy).await == "ACSC").await;
+    cluster.run_text("admin bank set 1 --debit-scope home").await;
+    assert_eq!(submit_text(&cluster, &original).await, "PDNG DUPL");
+}
+
+#[tokio::test]
+async fn scope_any_is_refused_until_the_home_region_has_it() {
+    let cluster = start_cluster(1).await;
+    let command = "admin bank set 1 --debit-scope any --region";
+    cluster.run_failing(&format!("{command} fra --timeout 5")).await;
+    let banks = cluster.get_client("operator").get_directory("fra").await.unwrap().banks;
+    assert!(banks.iter().all(|bank| bank.debit_scope.is_none()));
+    for region in super::REGIONS {
+        cluster.run_text(&format!("{command} {region}")).await;
+    }
 }

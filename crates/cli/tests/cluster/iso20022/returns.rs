@@ -265,3 +265,45 @@ async fn pacs_004_shares_the_bound_with_json() {
     cluster.replay_history().await;
     cluster.check_invariants().await;
 }
+
+/// Pays back a JSON transfer with a pacs.004, and a pacs.009 as JSON. Returns the UETR of each, and the
+/// entry of its return in the payer's statement.
+async fn return_by_other_route(cluster: &TestCluster) -> [(Uuid, String); 2] {
+    let transfer = build_transfer("sg:1:1", "sg:2:1", 5);
+    cluster.send_transfer(&transfer).await;
+    let payment = Payment::new(BICS[0], BICS[1], 5);
+    let message = format_message(&[&payment]).replace("FIToFICstmrCdtTrf", "FICdtTrf");
+    let bank = cluster.get_client("bank-1");
+    let report = bank.send_iso20022("sg", message.replace("pacs.008", "pacs.009")).await.unwrap();
+    let id = zledger_iso20022::ReportSummary::parse(&report).unwrap().transactions[0].transfer_id;
+    let item = format_return("A", &Payment { uetr: transfer.id, ..payment.clone() }, 5);
+    let message = format_returns(&[item.replace("OrgnlUETR", "OrgnlClrSysRef")]);
+    let receiver = cluster.get_client("bank-2");
+    assert_eq!(send_message(receiver, message).await.unwrap(), ["ACSC"]);
+    send_return(receiver, ("sg", id.unwrap()), "B", 5).await.unwrap();
+    let statement = cluster.run_text("account statement sg:1:1 --format camt053").await;
+    let mut entries = statement.lines().filter(|entry| entry.contains("<RtrInf>"));
+    [transfer.id, payment.uetr].map(|uetr| (uetr, entries.next().unwrap().to_owned()))
+}
+
+#[tokio::test]
+async fn return_by_another_route_is_found_with_the_uetr_of_its_original() {
+    let cluster = start_cluster(1).await;
+    let entries = return_by_other_route(&cluster).await;
+    assert!(entries[0].1.contains(&format!("<UETR>{}<", entries[0].0)), "{entries:?}");
+    for (uetr, entry) in entries {
+        let ids = format!(
+            "OrgnlUETR={uetr} ClrSysRef={}",
+            &entry.split("<ClrSysRef>").nth(1).unwrap()[..32]
+        );
+        assert_eq!(super::queries::send_query(&cluster, "bank-2", &ids, "").await, "ACSC");
+    }
+}
+
+/// A known issue: the record of a JSON return has only the transfer id of its original.
+#[tokio::test]
+#[should_panic(expected = "the entry lacks the UETR")]
+async fn statement_has_the_uetr_of_a_pacs_009_in_its_json_return() {
+    let [_, (uetr, entry)] = return_by_other_route(&start_cluster(1).await).await;
+    assert!(entry.contains(&format!("<UETR>{uetr}<")), "the entry lacks the UETR");
+}

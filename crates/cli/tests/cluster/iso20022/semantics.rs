@@ -227,12 +227,15 @@ async fn settlement_time_of_a_held_payment_follows_the_outage() {
     assert_eq!(query_time("bank-1", "sg").await, None);
     let heal_time = jiff::Timestamp::now();
     cluster.controller.heal(Some(REGIONS), false).await.unwrap();
-    let release_time =
+    let payer_time =
         crate::support::wait_for_value("it settles", async || query_time("bank-1", "sg").await)
             .await;
     let credit_time = query_time("bank-3", "fra").await.unwrap();
-    assert!([heal_time, credit_time, release_time].map(|time| time.as_millisecond()).is_sorted());
-    assert_eq!(query_time("bank-1", "sg").await, Some(release_time));
+    assert!(heal_time.as_millisecond() <= credit_time.as_millisecond());
+    assert_eq!(payer_time, credit_time);
+    // The payer's region knows only the time of the release.
+    cluster.controller.cut(Some(REGIONS), false).await.unwrap();
+    assert_eq!(query_time("bank-1", "sg").await, None);
 }
 
 #[tokio::test]

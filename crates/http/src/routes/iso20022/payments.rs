@@ -11,7 +11,7 @@ use zledger_types::service::{
 };
 use zledger_types::{
     BankId, CredentialId, MAX_BATCH_DETAILS_BYTES, PaymentKey, Precondition, Principal,
-    ProtocolVersion, Receipt, Request, TimeBounds, Transfer, get_unix_ms,
+    ProtocolVersion, Receipt, RemoteLookup, Request, TimeBounds, Transfer, get_unix_ms,
 };
 
 use super::Answer;
@@ -71,6 +71,7 @@ async fn find_resends<B: Backend>(
         region: service.region,
         is_home_region: home_region == Some(service.region),
         debit_scope: administration.get_debit_scope(genesis, bank),
+        has_recorded_scope: administration.debit_scopes.contains_key(&bank),
         version: administration.protocol_version,
         initial_version: genesis.protocol_version(),
     };
@@ -84,22 +85,30 @@ async fn find_resends<B: Backend>(
         Ok((payments, records))
     };
     let (mut payments, records) = service.run_job(item_count, resolve).await?;
-    let is_flagged = list_instructions(&payments).any(Instruction::is_flagged);
-    let remote_transfers = match needs_remote_lookup(&payments, context) {
-        true => Some(service.backend.find_remote_payments(bank, lookup, is_flagged).await),
-        false => None,
-    };
+    let (mut remote_transfers, mut claim) = (None, None);
+    if needs_remote_lookup(&payments, context) {
+        let is_flagged = list_instructions(&payments).any(Instruction::is_flagged);
+        let new = list_instructions(&payments).filter(|it| it.needs_new_record());
+        let request = RemoteLookup { lookup, is_flagged, new_ids: new.map(|it| it.id).collect() };
+        let result = service.backend.find_remote_payments(bank, request).await;
+        claim = result.as_ref().ok().and_then(|found| found.claim);
+        remote_transfers = Some(result.map(|found| found.transfers));
+    }
     let create_precondition = move || {
         if let Some(transfers) = remote_transfers {
             apply_remote_lookup(&mut payments, &records, context, transfers);
         }
         if !list_instructions(&payments).any(Instruction::needs_new_record) {
             keys.clear();
+            claim = None;
         } else if context.version < ProtocolVersion::V4 {
             keys.extend(list_instructions(&payments).flat_map(list_previous_release_keys));
         }
         let debit_scope = Some(context.debit_scope);
-        Ok((payments, Precondition { height: records.height, keys: keys.into(), debit_scope }))
+        Ok((
+            payments,
+            Precondition { height: records.height, keys: keys.into(), debit_scope, claim },
+        ))
     };
     service.run_job(item_count, create_precondition).await
 }

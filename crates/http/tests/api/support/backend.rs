@@ -20,7 +20,7 @@ use zledger_types::service::{
     StatementQuery,
 };
 use zledger_types::*;
-use zledger_types::{CredentialId, encoding::Format};
+use zledger_types::{CredentialId, RemoteLookup, RemotePayments, encoding::Format};
 
 /// The state that a region's replicas share. Tests read and set it directly.
 #[derive(Default)]
@@ -297,19 +297,18 @@ impl Backend for MemoryBackend {
     async fn find_remote_payments(
         &self,
         _: BankId,
-        _: PaymentLookup,
-        _: bool,
-    ) -> Result<Vec<Transfer>, ServiceError> {
-        Ok(Vec::new())
+        _: RemoteLookup,
+    ) -> Result<RemotePayments, ServiceError> {
+        Ok(RemotePayments::default())
     }
 
     /// No hold here is released.
-    async fn read_release_times(
+    async fn read_credit_times(
         &self,
         _: BankId,
-        positions: Vec<Position>,
-    ) -> Result<Vec<Option<u64>>, ServiceError> {
-        Ok(vec![None; positions.len()])
+        _: Vec<(RegionId, TransferId)>,
+    ) -> BTreeMap<TransferId, u64> {
+        BTreeMap::new()
     }
 
     /// No hold here can be cancelled.

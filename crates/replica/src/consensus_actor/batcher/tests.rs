@@ -299,6 +299,7 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
             requests: vec![Request::Transfer(transfer)],
             guarded_keys,
             queued_at_us: None,
+            required_term: None,
         }
     };
     let mut batcher = create_batcher();
@@ -349,6 +350,7 @@ fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
             requests,
             guarded_keys: [key].into(),
             queued_at_us: None,
+            required_term: None,
         }
     };
     let earlier_key = PaymentKey([7; 16]);
