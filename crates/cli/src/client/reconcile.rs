@@ -195,6 +195,12 @@ async fn check_ledger(
         verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
         let sources = report.sources.keys().map(ToString::to_string);
         let flow_regions = Vec::from_iter(sources.chain(peers));
+        // The period ends with a whole second, which the regions may not have signed yet.
+        let is_quiet = report.banks.iter().all(|row| row.open.count == 0);
+        if !require_final && to.is_none() && is_quiet && verdict.check_not_provisional().is_ok() {
+            let client = client.with_timeout(client.get_timeout().min(WITNESS_IDLE_TIMEOUT));
+            wait_until_final(&client, &flow_regions, query, only_region.as_deref()).await;
+        }
         flows = verdict.check_flows(client, arguments, &flow_regions, query).await?;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
@@ -211,8 +217,12 @@ async fn check_ledger(
 
 impl Verdict {
     /// A region other than `--region` only makes the result provisional, without `--require-final`.
+    /// With `--allow-provisional` and no `--region`, so does each one that is unreachable.
     fn add_read_error(&mut self, arguments: &Arguments, region: &str, item: &str, error: &Error) {
-        if arguments.require_final || arguments.is_reported(region) {
+        let is_outage = arguments.allow_provisional
+            && arguments.region.is_none()
+            && matches!(error, Error::Unavailable(_));
+        if arguments.require_final || arguments.is_reported(region) && !is_outage {
             self.unchecked_regions.insert(region.into(), error.to_string());
         } else {
             self.unread_sources.push(format!("{region} gave no {item}: {error}"));
@@ -267,6 +277,11 @@ impl Verdict {
         if self.alarms.is_empty() {
             self.alarms.extend(stopped.map(|name| format!("ALARM: {name} is stopped.")));
         }
+    }
+
+    /// Returns whether a check has failed, as opposed to not having run.
+    fn has_fault(&self) -> bool {
+        !(self.alarms.is_empty() && self.undecided_holds.is_empty() && self.violations.is_empty())
     }
 
     fn list_failures(&self) -> Vec<String> {

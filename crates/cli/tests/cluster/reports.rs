@@ -156,6 +156,17 @@ async fn an_isolated_replica_of_the_witness_does_not_hide_a_rollback() {
 }
 
 #[tokio::test]
+async fn ledger_without_holds_is_final_in_whichever_part_of_a_second_the_report_ends() {
+    let cluster = start_reconciled(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:2:1", 0).await;
+    for _ in 0..6 {
+        cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+        let text = cluster.run_text("reconcile --allow-provisional").await;
+        assert!(!text.contains(SUCCESS) || !text.contains("may be open"), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn a_region_is_not_final_until_the_other_side_of_its_channel_is() {
     let cluster = TestCluster::start_without_detours(&["sg", "fra", "va"], 1).await;
     cluster.open_account("sg:1:1", 1000).await;

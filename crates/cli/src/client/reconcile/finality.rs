@@ -1,6 +1,6 @@
 //! Decides finality once, for the printed verdict, `is_final` and the exit code.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use zledger_client::api::Reconciliation;
 
 use super::flows::prove_period_final;
@@ -29,8 +29,13 @@ pub(super) fn conclude(arguments: &Arguments, reports: &Reports, verdict: &Verdi
 
 fn check_no_failure(reports: &Reports, verdict: &Verdict) -> Result<()> {
     let failures = verdict.list_failures().join("\n  ");
-    ensure!(reports.ledger.is_some(), "no region returned a reconciliation report:\n  {failures}");
-    ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
+    if reports.ledger.is_none() {
+        let causes =
+            [verdict.list_failures(), verdict.unread_sources.clone()].concat().join("\n  ");
+        bail!("no region returned a reconciliation report:\n  {causes}");
+    }
+    ensure!(!verdict.has_fault(), "the ledger does not reconcile:\n  {failures}");
+    ensure!(failures.is_empty(), "the check is incomplete:\n  {failures}");
     Ok(())
 }
 
@@ -73,6 +78,7 @@ fn check_nothing_held<'a>(ledgers: impl Iterator<Item = &'a Reconciliation> + Cl
 mod tests {
     use clap::Parser;
     use serde_json::json;
+    use zledger_client::Error;
 
     use super::super::equations::tests::build_report;
     use super::super::flows::tests::build_flows;
@@ -180,6 +186,24 @@ mod tests {
             exit_result.err().is_none_or(|it| format!("{it:#}").contains(cause)),
             "{description}"
         );
+    }
+
+    #[test]
+    fn unreachable_region_is_no_violation_and_only_allow_provisional_accepts_it() {
+        for (options, is_accepted) in
+            [("", false), ("--allow-provisional --region va", false), ("--allow-provisional", true)]
+        {
+            let command = format!("reconcile {options}");
+            let arguments = Command::parse_from(command.split_whitespace()).arguments;
+            let (mut verdict, error) = (Verdict::default(), Error::Unavailable("timeout".into()));
+            verdict.add_read_error(&arguments, "va", "report", &error);
+            let reports =
+                Reports { ledger: Some(build_settled_report(true)), ..Reports::default() };
+            let Conclusion { finality, exit_result } = conclude(&arguments, &reports, &verdict);
+            let cause = finality.unwrap_err();
+            assert!(cause.contains("va") && !cause.contains("does not reconcile"), "{cause}");
+            assert_eq!(exit_result.is_ok(), is_accepted, "{options}");
+        }
     }
 
     #[test]
