@@ -55,6 +55,12 @@ removed the same blocks. The simulator archives in a fifth of its seeds, with ou
 The derived files (events, trees, the id index and the activity index) still grow with history. The
 event trees are needed for every proof, and the id index for every admission.
 
+## Faults of a real store
+
+One run by hand upgraded three replicas of 0.4.0 one at a time, with MinIO behind a proxy and the prefix `a+b=c,d/é`. The proxy then answered uploads with 507 and 403,
+hung, and limited reads to 2 MB/s. Every sampled transfer was served except during the hang, in which 20 batches took 0.5 s. Another run used TLS with a private authority.
+Nothing has run against Amazon S3 itself.
+
 ## Not measured
 
 The archive's throughput, and its effect on p99 at 50 GB. The cluster tests use 180,000 transfers,
@@ -166,4 +172,5 @@ uploads another permission. So one `PutObject` streams the object with an unsign
 and maps `NoSuchBucket` and `NoSuchKey` to one error. Amazon's reference for `GetObject` says that a missing key gives 403 without `s3:ListBucket`, and that for
 `If-None-Match` that 412 means that the object exists, and that a 409 should be repeated.
 
-The scrub and a rebuild still read the archive on the maintenance thread, so a slow store delays that thread by the duration of one step.
+Without a limit on a whole request, a slow store could hold a thread for minutes. So the gateway and the scrub only request a block, and repeat their read once
+another thread has loaded it. The scrub shares its thread with snapshots and the id index. A rebuild of derived files still reads the archive there.

@@ -313,6 +313,10 @@ impl Maintenance {
         while pace.can_step() {
             match self.scrub.run_step(context, &self.disk)? {
                 Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
+                Some(byte_count) if self.scrub.is_awaiting_archive() => {
+                    pace.charge_step(byte_count);
+                    pace.pause_until(now_us + IDLE_INTERVAL_US)
+                }
                 Some(byte_count) => pace.charge_step(byte_count),
                 None => pace.pause_until(now_us + context.settings.scrub_pause_ms * 1000),
             }

@@ -13,7 +13,7 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::view::RegionView;
 use zledger_types::{Block, Command, Control, ProtocolVersion, RebuildStep, Request, Signer};
 
-use crate::archive::{needs_archive, run_without_archive};
+use crate::archive::{is_archive_error, run_without_archive};
 use crate::consensus_actor::Leadership;
 use crate::history::{BlockRecord, History, decode_block};
 use crate::identity::Identity;
@@ -129,8 +129,10 @@ pub(crate) fn find_first_block_time(
 
 /// Returns the entry at `height`, unless it is archived.
 fn read_local_entry(history: &History, height: u64) -> io::Result<Option<Entry>> {
-    let result = run_without_archive(|| history.log.read_entries(height, height + 1, u64::MAX));
-    if needs_archive(&result) { Ok(None) } else { Ok(result?.pop()) }
+    match run_without_archive(|| history.log.read_entries(height, height + 1, u64::MAX)) {
+        Err(error) if is_archive_error(&error) => Ok(None),
+        result => Ok(result?.pop()),
+    }
 }
 
 /// Returns whether the block at `height` has an event, a signing point or a new time, if it is

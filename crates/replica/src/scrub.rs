@@ -32,7 +32,7 @@ pub(crate) use self::pace::ScrubPace;
 use self::position::{load_position, remove_position, store_position};
 use self::replay::LogReplay;
 use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
-use crate::archive::is_archive_error;
+use crate::archive::{ArchiveError, is_archive_failure, run_with_deferred_loads};
 use crate::context::Context;
 use crate::history::{
     BlockRecord, ExecutedBlock, History, create_rewritten_block_error, require_open_details,
@@ -49,6 +49,8 @@ const STEP_BYTES: u64 = 64 << 10;
 const MAX_BATCH_ENTRIES: u64 = 1024;
 /// The channel batches, checkpoints or resolutions that one read of a file returns.
 const BATCH_ITEM_COUNT: u64 = 16;
+/// After this many loads for one item, the scrub waits for the archive on its own thread.
+const MAX_AWAITED_LOAD_COUNT: usize = 256;
 
 /// What one pass verifies. [`Scrub::begin_next_stage`] has the order.
 #[derive(Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub(crate) struct Scrub {
     pub has_failed: bool,
     /// Whether the pass began in an earlier process.
     is_resumed: bool,
+    /// The heights whose loads from the archive the next item has waited for, in order.
+    awaited_heights: Vec<u64>,
     /// The height of the latest snapshot, or 0 if there is no intact one.
     pub snapshot_height: u64,
 }
@@ -123,8 +127,13 @@ impl Scrub {
             replay: None,
             has_failed: false,
             is_resumed,
+            awaited_heights: Vec::new(),
             snapshot_height: history.get_height(),
         }
+    }
+
+    pub fn is_awaiting_archive(&self) -> bool {
+        !self.awaited_heights.is_empty()
     }
 
     /// Returns the number of bytes verified, or `None` if the scrub should pause.
@@ -145,7 +154,19 @@ impl Scrub {
     fn step_pass(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES {
-            let result = self.verify_next(context, disk);
+            // An item whose blocks exceed the archive's cache would otherwise never end.
+            let result = match self.awaited_heights.len() < MAX_AWAITED_LOAD_COUNT {
+                true => run_with_deferred_loads(|| self.verify_next(context, disk)),
+                false => self.verify_next(context, disk),
+            };
+            if let Some(&ArchiveError::Pending { height }) =
+                result.as_ref().err().and_then(ArchiveError::downcast)
+            {
+                self.awaited_heights.push(height);
+                self.awaited_heights.dedup();
+                return Ok(Some(byte_count));
+            }
+            self.awaited_heights.clear();
             let has_failed_before = std::mem::replace(&mut self.has_failed, result.is_err());
             match result {
                 Err(error) if has_failed_before && error.kind() == io::ErrorKind::InvalidData => {
@@ -235,7 +256,7 @@ impl Scrub {
                     let end = end.min(first + MAX_BATCH_ENTRIES);
                     *blocks = match read_stored_blocks(context, first..end, coverage) {
                         // The pass continues with the local blocks, and the archive reports its problem.
-                        Err(error) if is_archive_error(&error) => {
+                        Err(error) if is_archive_failure(&error) => {
                             *coverage =
                                 Coverage::without_archive(history.log.get_first_index() - 1);
                             derivation.discard_keys();

@@ -14,7 +14,7 @@ use zledger_types::{BankId, MAX_REGION_COUNT, Transfer};
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};
 use super::outbox_cursor::OutboxCursor;
-use crate::archive::{needs_archive, run_without_archive};
+use crate::archive::{is_archive_error, run_without_archive};
 use crate::history::create_rewritten_block_error;
 
 /// A hold with fewer later ones in the index is not part of a backlog, and its block is likely cached.
@@ -85,7 +85,7 @@ impl Window {
         if sent_count.saturating_sub(sequence) < MIN_BACKLOG_COUNT {
             let result =
                 run_without_archive(|| self.load_from_blocks(reader, bank, release, sequence));
-            if !needs_archive(&result) {
+            if !result.as_ref().is_err_and(is_archive_error) {
                 return result;
             }
         }

@@ -14,7 +14,7 @@ use super::node::{Posting, Postings, TreeKind};
 use super::search::derive_keys;
 use super::tree::FANOUT;
 use super::{ActivityReader, BalanceChange};
-use crate::archive::is_archive_error;
+use crate::archive::is_archive_failure;
 use crate::history::History;
 use crate::scrub::Coverage;
 
@@ -68,7 +68,7 @@ impl ActivityVerifier {
         coverage: &Coverage,
     ) -> io::Result<Option<u64>> {
         let result = self.run_step(&ActivityReader::new(history), history, kind, coverage);
-        if result.as_ref().is_err_and(is_archive_error) {
+        if result.as_ref().is_err_and(is_archive_failure) {
             (self.node, self.progress) = (self.node + 1, Progress::default());
             return Ok(Some(0));
         }

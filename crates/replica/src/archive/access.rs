@@ -1,17 +1,22 @@
 //! Which threads may wait for the archive.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
 
 use super::ArchiveError;
 
 /// Feeds and statements wait on the 64 blocking threads of the API, which other requests need too.
 const MAX_SHARED_THREAD_COUNT: usize = 32;
+const MAX_REQUESTED_HEIGHT_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
 enum Access {
     Forbidden,
+    Deferred,
     /// The thread has other work too.
     Shared,
     Dedicated,
@@ -26,6 +31,12 @@ pub(crate) fn run_without_archive<T>(work: impl FnOnce() -> T) -> T {
     run_with_access(Access::Forbidden, work)
 }
 
+/// Runs `work`, in which a read that would wait for the archive is [`ArchiveError::Pending`]. Another
+/// thread then loads the block, and a repetition gets that block or the failure.
+pub(crate) fn run_with_deferred_loads<T>(work: impl FnOnce() -> T) -> T {
+    run_with_access(Access::Deferred, work)
+}
+
 /// Runs `work` as a job of [`ReadClass::Archive`](crate::ReadClass::Archive).
 pub(crate) fn run_on_archive_thread<T>(work: impl FnOnce() -> T) -> T {
     run_with_access(Access::Dedicated, work)
@@ -38,11 +49,17 @@ fn run_with_access<T>(access: Access, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Counts the shared threads that wait for the archive.
+/// The reads that wait for the archive.
 #[derive(Default)]
-pub(super) struct WaiterCount(AtomicUsize);
+pub(super) struct Waiters {
+    shared_thread_count: AtomicUsize,
+    /// Those of the deferred loads that have not started.
+    pub requested_heights: Mutex<BTreeSet<u64>>,
+    /// Those of the last deferred loads that have failed.
+    pub failed_heights: Mutex<BTreeSet<u64>>,
+}
 
-impl WaiterCount {
+impl Waiters {
     /// Runs `fetch`, which waits for the block at `height`, if the current thread may.
     pub fn run_fetch<T>(
         &self,
@@ -51,15 +68,28 @@ impl WaiterCount {
     ) -> io::Result<T> {
         match ACCESS.get() {
             Access::Forbidden => Err(ArchiveError::Forbidden { height }.into()),
+            Access::Deferred if self.failed_heights.lock().remove(&height) => {
+                Err(ArchiveError::Unavailable { height, cause: "its load has failed".into() }
+                    .into())
+            }
+            Access::Deferred => {
+                let mut heights = self.requested_heights.lock();
+                if heights.len() < MAX_REQUESTED_HEIGHT_COUNT {
+                    heights.insert(height);
+                }
+                Err(ArchiveError::Pending { height }.into())
+            }
             Access::Dedicated => fetch(),
             Access::Shared => {
-                let result = if self.0.fetch_add(1, Ordering::Relaxed) < MAX_SHARED_THREAD_COUNT {
+                let result = if self.shared_thread_count.fetch_add(1, Ordering::Relaxed)
+                    < MAX_SHARED_THREAD_COUNT
+                {
                     fetch()
                 } else {
                     let cause = format!("{MAX_SHARED_THREAD_COUNT} reads already wait for it");
                     Err(ArchiveError::Unavailable { height, cause }.into())
                 };
-                self.0.fetch_sub(1, Ordering::Relaxed);
+                self.shared_thread_count.fetch_sub(1, Ordering::Relaxed);
                 result
             }
         }
@@ -72,7 +102,7 @@ mod tests {
     use crate::archive::is_archive_error;
 
     /// Runs `work` while `count` fetches wait.
-    fn nest_fetches(waiters: &WaiterCount, count: usize, work: &dyn Fn()) -> io::Result<()> {
+    fn nest_fetches(waiters: &Waiters, count: usize, work: &dyn Fn()) -> io::Result<()> {
         match count {
             0 => {
                 work();
@@ -84,7 +114,7 @@ mod tests {
 
     #[test]
     fn only_shared_threads_are_limited() {
-        let waiters = WaiterCount::default();
+        let waiters = Waiters::default();
         let fetch = || waiters.run_fetch(1, || Ok(()));
         let check_limit = || {
             assert!(is_archive_error(&fetch().unwrap_err()));

@@ -1,6 +1,7 @@
 //! Runs the archive's background tasks, each on a thread of its own, so that a silent store delays
 //! no other.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -21,6 +22,11 @@ pub(super) trait Task: Send {
     /// Returns the cost in bytes of the background budget, which is 0 if there was nothing to do.
     /// An error is one of the local files.
     fn run_step(&mut self, step: &Step) -> io::Result<u64>;
+
+    /// Returns whether the next step should start at once.
+    fn is_awaited(&self, _archive: &Archive) -> bool {
+        false
+    }
 }
 
 pub(super) struct Step<'a> {
@@ -62,18 +68,25 @@ impl Step<'_> {
     }
 }
 
-/// Loads the blocks of [`Archive::request_block`].
+/// Runs the [deferred loads](super::run_with_deferred_loads).
 struct BlockLoader;
 
 impl Task for BlockLoader {
     fn run_step(&mut self, step: &Step) -> io::Result<u64> {
-        for height in step.archive.take_requested_heights() {
+        let (waiters, mut failed_heights) = (&step.archive.waiters, BTreeSet::new());
+        let heights = std::mem::take(&mut *waiters.requested_heights.lock());
+        for height in heights {
             match step.context.history.log.read_entries(height, height + 1, 0) {
-                Err(error) if !is_archive_error(&error) => return Err(error),
-                _ => {}
+                Err(error) if is_archive_error(&error) => _ = failed_heights.insert(height),
+                result => _ = result?,
             }
         }
+        *waiters.failed_heights.lock() = failed_heights;
         Ok(0)
+    }
+
+    fn is_awaited(&self, archive: &Archive) -> bool {
+        archive.has_requested_loads()
     }
 }
 
@@ -113,9 +126,9 @@ impl ArchiverActor {
         }
         for slot in &mut self.slots {
             let Some(state) = Arc::get_mut(&mut slot.state) else { continue };
-            let delay_us = std::mem::take(&mut state.get_mut().1);
-            slot.next_step_us = slot.next_step_us.max(now_us + delay_us);
-            if now_us < slot.next_step_us {
+            let (task, delay_us) = state.get_mut();
+            slot.next_step_us = slot.next_step_us.max(now_us + std::mem::take(delay_us));
+            if now_us < slot.next_step_us && !task.is_awaited(&context.archive) {
                 continue;
             }
             let (state, step_context) = (slot.state.clone(), context.clone());

@@ -48,6 +48,8 @@ impl std::error::Error for StoreError {}
 pub(crate) enum ArchiveError {
     /// The read ran [without the archive](super::run_without_archive).
     Forbidden { height: u64 },
+    /// The block is [being loaded](super::run_with_deferred_loads).
+    Pending { height: u64 },
     /// No destination has supplied the block.
     Unavailable { height: u64, cause: String },
 }
@@ -62,6 +64,7 @@ impl fmt::Display for ArchiveError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (height, cause) = match self {
             Self::Forbidden { height } => (height, "this thread may not wait for it"),
+            Self::Pending { height } => (height, "it is being loaded"),
             Self::Unavailable { height, cause } => (height, cause.as_str()),
         };
         write!(formatter, "block {height} is archived: {cause}")
@@ -85,4 +88,9 @@ pub fn is_archive_error(error: &io::Error) -> bool {
 pub(crate) fn needs_archive<T>(result: &io::Result<T>) -> bool {
     let error = result.as_ref().err().and_then(ArchiveError::downcast);
     matches!(error, Some(ArchiveError::Forbidden { .. }))
+}
+
+/// Returns whether `error` says that no destination has supplied a block.
+pub(crate) fn is_archive_failure(error: &io::Error) -> bool {
+    matches!(ArchiveError::downcast(error), Some(ArchiveError::Unavailable { .. }))
 }

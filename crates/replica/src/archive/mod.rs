@@ -32,9 +32,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub(crate) use self::access::{run_on_archive_thread, run_without_archive};
+pub(crate) use self::access::{
+    run_on_archive_thread, run_with_deferred_loads, run_without_archive,
+};
 pub(crate) use self::archiver::ArchiverActor;
-pub(crate) use self::error::{ArchiveError, needs_archive};
+pub(crate) use self::error::{ArchiveError, is_archive_failure, needs_archive};
 pub use self::error::{StoreError, is_archive_error};
 pub use self::memory::MemoryArchive;
 pub use self::offline::ArchivedLog;

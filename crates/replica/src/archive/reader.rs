@@ -1,6 +1,6 @@
 //! Reads archived entries, and verifies them against the sections.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{ArchiveSource, LogStart, check_may_wait};
 use zledger_types::{Genesis, RegionId};
 
-use super::access::WaiterCount;
+use super::access::Waiters;
 use super::destinations::Condition;
 use super::object::{ObjectIndex, format_name};
 use super::page_cache::PageCache;
@@ -23,7 +23,6 @@ use crate::history::{Files, Section};
 const MAX_CACHED_INDEX_COUNT: usize = 128;
 /// What one request fetches for a scan, unless one page is larger.
 const READ_AHEAD_BYTES: u64 = 2 << 20;
-const MAX_REQUESTED_HEIGHT_COUNT: usize = 16;
 
 /// A destination and an object number.
 type ObjectKey = (usize, u64);
@@ -39,9 +38,7 @@ pub(crate) struct Archive {
     /// Oldest first.
     indexes: Mutex<VecDeque<(ObjectKey, Arc<Generations>)>>,
     pages: Mutex<PageCache>,
-    /// See [`Self::request_block`].
-    requested_heights: Mutex<BTreeSet<u64>>,
-    waiters: WaiterCount,
+    pub(super) waiters: Waiters,
 }
 
 impl Archive {
@@ -59,8 +56,7 @@ impl Archive {
             files,
             indexes: Mutex::default(),
             pages: Mutex::default(),
-            requested_heights: Mutex::default(),
-            waiters: WaiterCount::default(),
+            waiters: Waiters::default(),
         }
     }
 
@@ -89,16 +85,9 @@ impl Archive {
         }
     }
 
-    /// Has the block at `height` loaded into the cache, for an actor that repeats its read later.
-    pub fn request_block(&self, height: u64) {
-        let mut heights = self.requested_heights.lock();
-        if heights.len() < MAX_REQUESTED_HEIGHT_COUNT {
-            heights.insert(height);
-        }
-    }
-
-    pub fn take_requested_heights(&self) -> BTreeSet<u64> {
-        std::mem::take(&mut self.requested_heights.lock())
+    /// Returns whether a deferred load waits for its start.
+    pub fn has_requested_loads(&self) -> bool {
+        !self.waiters.requested_heights.lock().is_empty()
     }
 
     pub(super) fn get_store(&self, destination: usize) -> &dyn ArchiveStore {
@@ -176,6 +165,10 @@ impl Archive {
         if let Some(page) = self.pages.lock().find_page(height) {
             return Ok(page);
         }
+        if self.is_disabled() {
+            let cause = "no archive destination is configured".to_owned();
+            return Err(ArchiveError::Unavailable { height, cause }.into());
+        }
         check_may_wait()?;
         let pages = self.waiters.run_fetch(height, || self.fetch_pages(height, start))?;
         let pages = Vec::from_iter(pages.into_iter().map(Arc::<[Entry]>::from));
@@ -211,10 +204,7 @@ impl Archive {
                 Err(error) => self.record_failure(destination, number, &error),
             }
         }
-        let cause = match self.is_disabled() {
-            true => "no archive destination is configured".to_owned(),
-            false => self.list_problems().join("; "),
-        };
+        let cause = self.list_problems().join("; ");
         Err(ArchiveError::Unavailable { height, cause }.into())
     }
 

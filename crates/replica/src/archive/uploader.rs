@@ -28,6 +28,8 @@ pub(super) struct Uploader {
     store_id: Option<Bytes>,
     /// The store has had all objects before this one. If it lacks one, it may have lost others.
     seen_count: u64,
+    /// Whether the store had every removed block at the last step.
+    is_complete: bool,
     /// The number of objects for which this replica's turn has come.
     due_count: u64,
     /// A higher number, and the time of its turn.
@@ -71,6 +73,11 @@ impl Task for Uploader {
         let condition = &archive.conditions[self.destination];
         let complete_count = condition.lock().count_complete_objects();
         self.seen_count = self.seen_count.max(complete_count);
+        let is_complete = counts.removed > 0 && complete_count >= counts.removed;
+        if !std::mem::replace(&mut self.is_complete, is_complete) && is_complete {
+            let address = archive.get_store(self.destination).get_address();
+            tracing::info!(address, "the archive destination has every removed block");
+        }
         let complete_height = archive.read_last_height(complete_count)?;
         condition.lock().complete_height = complete_height;
         match result {
@@ -97,6 +104,7 @@ impl Uploader {
             destination,
             store_id: None,
             seen_count: 0,
+            is_complete: false,
             due_count: 0,
             next_turn: None,
             retry_us: 0,

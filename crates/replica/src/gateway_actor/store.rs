@@ -14,7 +14,7 @@ use zledger_types::{
 };
 
 use super::backlog_cache::{BacklogCache, LoadLimits};
-use crate::archive::{ArchiveError, run_without_archive};
+use crate::archive::{is_archive_error, run_with_deferred_loads};
 use crate::context::Context;
 use crate::history::HistoryReader;
 use crate::history_loader::HistoryLoader;
@@ -114,14 +114,10 @@ impl GatewayStore for HistoryStore {
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
         let mut reader = HistoryReader::new(&self.context.history);
-        let result = run_without_archive(|| reader.prove_decisions(source, key, next_keys, height));
-        match result.as_ref().err().and_then(ArchiveError::downcast) {
+        match run_with_deferred_loads(|| reader.prove_decisions(source, key, next_keys, height)) {
             // The peer repeats its query.
-            Some(ArchiveError::Forbidden { height } | ArchiveError::Unavailable { height, .. }) => {
-                self.context.archive.request_block(*height);
-                Err(io::ErrorKind::WouldBlock.into())
-            }
-            None => result,
+            Err(error) if is_archive_error(&error) => Err(io::ErrorKind::WouldBlock.into()),
+            result => result,
         }
     }
 

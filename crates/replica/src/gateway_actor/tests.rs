@@ -11,7 +11,8 @@ use super::*;
 use crate::archive::tests::remove_first_entries;
 use crate::history::tests::create_drain_block;
 use crate::{
-    CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory,
+    ArchiveDestination, CallInput, DiskOrigin, Effect, KeyDirectory, MemoryArchive, Replica,
+    ReplicaConfig, Settings, format_directory,
 };
 
 #[derive(Clone, Default)]
@@ -62,7 +63,9 @@ fn open_prepared_host(
     )
     .unwrap();
     prepare_disk(&disk);
-    let settings = Settings { block_cache_weight: 0, ..Settings::default() };
+    let mut settings = Settings { block_cache_weight: 0, ..Settings::default() };
+    let store = Arc::new(MemoryArchive::default());
+    settings.archive.destinations.push(ArchiveDestination { store, is_replicated: true });
     let config = ReplicaConfig {
         genesis,
         signer,
@@ -165,5 +168,5 @@ fn query_for_an_archived_decision_is_left_to_be_repeated() {
     let key = RequestKey { bank: BankId(2), id: TransferId([0; 16]) };
     let error = store.prove_decisions(RegionId(1), key, &[], 2).unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
-    assert_eq!(Vec::from_iter(host.context.archive.take_requested_heights()), [1]);
+    assert!(host.context.archive.has_requested_loads());
 }

@@ -240,3 +240,18 @@ fn large_lookup_waits_for_the_archive_only_on_its_threads() {
     region.machines[leader].are_calls_stalled = false;
     assert!(region.run_to_completion(lookup).unwrap().iter().all(|records| records.len() == 1));
 }
+
+#[test]
+fn scrub_reads_the_archive_only_through_its_threads() {
+    let (mut region, store) = create_archived_region();
+    region.wait_until_repaired();
+    region.machines.iter_mut().for_each(|machine| machine.are_calls_stalled = true);
+    store.max_read_bytes.store(0, Ordering::Relaxed);
+    region.run_for(60_000);
+    assert_eq!(store.max_read_bytes.load(Ordering::Relaxed), 0);
+    let pass_count = get_storage(&region, 0).scrub_pass_count;
+    region.run_for(10_000);
+    assert_eq!(get_storage(&region, 0).scrub_pass_count, pass_count, "no pass needed the archive");
+    region.machines.iter_mut().for_each(|machine| machine.are_calls_stalled = false);
+    region.wait_until_repaired();
+}

@@ -9,7 +9,7 @@ use super::table::Table;
 use super::{TABLES_NAME, finish_table, read_table_before};
 use crate::activity::indexer::SEGMENT_WEIGHT;
 use crate::activity::verifier::WEIGHT_COST_BYTES;
-use crate::archive::is_archive_error;
+use crate::archive::is_archive_failure;
 use crate::history::History;
 use crate::scrub::Coverage;
 
@@ -48,7 +48,7 @@ impl FlowVerifier {
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause.clone()));
         }
         let result = self.run_step(history, coverage);
-        if result.as_ref().is_err_and(is_archive_error) {
+        if result.as_ref().is_err_and(is_archive_failure) {
             self.index += 1;
             return Ok(Some(0));
         }
