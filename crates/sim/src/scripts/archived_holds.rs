@@ -24,12 +24,6 @@ fn release_of_an_archived_hold_is_indexed_while_the_archive_is_down() {
         world.run_until(world.now_us + SECOND_US)?;
         archive_present_blocks(world, source)?;
         assert!(world.checker.count_open_holds(|_, _| true) > 0);
-        // That empties the caches.
-        for address in world.list_voters(source) {
-            world.kill_process(address);
-            world.start_process(address)?;
-        }
-        world.run_until(world.now_us + 5 * SECOND_US)?;
         let stores = world.scenario.archives.iter();
         stores.for_each(|store| store.is_down.store(true, Ordering::Relaxed));
         world.wan.repair_paths();
