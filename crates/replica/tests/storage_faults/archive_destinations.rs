@@ -110,6 +110,8 @@ fn store_of_release_0_4_is_adopted_only_where_its_objects_are() {
 #[test]
 fn store_that_lacks_an_earlier_object_allows_no_removal() {
     let (mut region, store) = create_archived_region();
+    // The gap is then far from the objects of the next segment.
+    (0..3).for_each(|_| extend_history(&mut region));
     region.settings.archive.verification_interval_ms = 60_000;
     let name = get_object_name(&store, 1);
     let object = store.objects.lock().remove(&name).unwrap();
@@ -125,6 +127,8 @@ fn store_that_lacks_an_earlier_object_allows_no_removal() {
 #[test]
 fn added_destination_has_every_object_up_to_the_archived_height() {
     let (mut region, old_store) = create_archived_region();
+    (0..3).for_each(|_| extend_history(&mut region));
+    assert!(old_store.objects.lock().len() > 5);
     let store = Arc::new(MemoryArchive { name: "b".to_owned(), ..MemoryArchive::default() });
     let name = get_object_name(&old_store, 0);
     store.objects.lock().insert(name.clone(), old_store.objects.lock()[&name].clone());
