@@ -16,7 +16,7 @@
 //! | Any other | It is routed and recorded |
 //!
 //! If the bank can have debited another region, the table is applied again with the other regions'
-//! records before a payment is recorded or rejected. If that lookup fails, the payment is `PDNG DUPL`.
+//! records before a payment is recorded or rejected. If a required region does not answer, it is `PDNG DUPL`.
 //!
 //! The caller submits the message on the condition that the keys of the lookup have no newer record,
 //! so that concurrent messages see each other.

@@ -135,6 +135,13 @@ pub fn is_placeholder(id: &str) -> bool {
     word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
 }
 
+impl DebitScope {
+    /// Returns whether a payment waits even for a region that is cut off.
+    pub fn requires_remote_answer(self, is_flagged: bool) -> bool {
+        self == Self::HomeChecked || (self == Self::Any && is_flagged)
+    }
+}
+
 impl PaymentKey {
     /// On an upgraded ledger, the key of each payment whose source is not its bank's region in the
     /// trust root.

@@ -113,8 +113,7 @@ impl Chain {
             // As in a replica, only these payments wait for a region that is cut off.
             let is_flagged =
                 payments.iter().flat_map(|it| &it.instruction).any(|it| it.is_flagged());
-            let is_required = context.debit_scope == DebitScope::HomeChecked
-                || (context.debit_scope == DebitScope::Any && is_flagged);
+            let is_required = context.debit_scope.requires_remote_answer(is_flagged);
             let transfers = transfers.or((!is_required).then(Vec::new));
             let transfers = transfers.ok_or(ServiceError::Unavailable(String::new()));
             apply_remote_lookup(&mut payments, &found, context, transfers);

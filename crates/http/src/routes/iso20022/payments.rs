@@ -90,7 +90,13 @@ async fn find_resends<B: Backend>(
         let is_flagged = list_instructions(&payments).any(Instruction::is_flagged);
         let new = list_instructions(&payments).filter(|it| it.needs_new_record());
         let request = RemoteLookup { lookup, is_flagged, new_ids: new.map(|it| it.id).collect() };
-        let result = service.backend.find_remote_payments(bank, request).await;
+        let result = match service.backend.find_remote_payments(bank, request).await {
+            // The failure ends with a failover or with the link, so the client's retry gets an answer.
+            Err(error) if !context.debit_scope.requires_remote_answer(is_flagged) => {
+                return Err(error.into());
+            }
+            result => result,
+        };
         claim = result.as_ref().ok().and_then(|found| found.claim);
         remote_transfers = Some(result.map(|found| found.transfers));
     }

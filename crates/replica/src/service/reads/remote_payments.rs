@@ -29,8 +29,7 @@ impl<P: Ports> Service<P> {
         let version = administration.protocol_version;
         let is_required = match administration.get_debit_scope(&self.context.genesis, bank) {
             DebitScope::Home => !administration.debit_scopes.contains_key(&bank),
-            DebitScope::HomeChecked => true,
-            DebitScope::Any => request.is_flagged,
+            scope => scope.requires_remote_answer(request.is_flagged),
         };
         let mut regions = self.select_regions(bank, &request, is_required)?;
         let RemoteLookup { lookup, new_ids, .. } = request;
@@ -251,5 +250,5 @@ impl<P: Ports> Service<P> {
 }
 
 fn create_claim_error() -> ServiceError {
-    ServiceError::Unavailable("it is recording a payment with an id of this message".to_owned())
+    ServiceError::Unavailable("another region is recording an id of this message".to_owned())
 }
