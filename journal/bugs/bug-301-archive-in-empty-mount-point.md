@@ -14,7 +14,7 @@ into the store.
 
 **Test.** `archive_destinations::empty_mount_point_gets_no_object_and_allows_no_removal`,
 `store_of_release_0_4_is_adopted_only_where_its_objects_are` and
-`store_that_lacks_an_earlier_object_allows_no_removal`. The simulator unmounts stores.
+`defect_that_the_audit_finds_in_an_earlier_object_stops_the_removal`. The simulator unmounts stores.
 
 **Cost.** A few small reads for each removal, and a check of up to 4,096 indexes after a start. A destination
 with a defect stops counting until it is mended.

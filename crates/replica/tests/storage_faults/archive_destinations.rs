@@ -259,3 +259,18 @@ fn scrub_reads_the_archive_only_through_its_threads() {
     region.machines.iter_mut().for_each(|machine| machine.are_calls_stalled = false);
     region.wait_until_repaired();
 }
+
+#[test]
+fn defect_that_the_audit_finds_in_an_earlier_object_stops_the_removal() {
+    let (mut region, store) = create_archived_region();
+    (0..3).for_each(|_| extend_history(&mut region));
+    *store.unreadable_name.lock() = Some(get_object_name(&store, 1));
+    region.wait_until("every replica has found the defect", |region| {
+        region.list_indexes().all(|index| !get_storage(region, index).archive_problems.is_empty())
+    });
+    let (first_heights, height) = (list_first_heights(&region), region.get_status(0).height);
+    (0..2).for_each(|_| extend_history(&mut region));
+    assert_eq!(list_first_heights(&region), first_heights);
+    *store.unreadable_name.lock() = None;
+    wait_until_healthy(&mut region, height);
+}
