@@ -4,9 +4,9 @@
 
 **How it showed.** The shortened payment was `AM05`.
 
-**Cause.** The size was checked during routing, whose failures are recorded.
+**Cause.** The size check made it a failure of routing, and those are recorded.
 
-**Fix.** It is checked with the identity of the payment, and leaves the id unused like any other `FF01`.
+**Fix.** It leaves the id unused, like any other `FF01`. It stays the last check: a first version came before routing, and replaced the `TM01` of a third-party sample.
 
 **Test.** `payment_above_the_limit_is_rejected_and_not_truncated`.
 

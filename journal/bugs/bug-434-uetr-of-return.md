@@ -6,10 +6,12 @@
 
 **Cause.** The record took the UETR only from an original with payment ids, and a JSON return has only the original's transfer id.
 
-**Fix.** A pacs.004 records the id of a JSON original as its UETR. A query's UETR also agrees if it determines the original's transfer id.
+**Fix.** A query's UETR agrees if it determines the original's transfer id.
 
 **Test.** `return_by_another_route_is_found_with_the_uetr_of_its_original`.
 
 **Cost.** None.
 
-**Open.** The entry of a JSON return of a pacs.009 still has no `UETR`, because that transfer id is a hash of it and the record has no field for it. `RtrInf` has the original's id. `statement_has_the_uetr_of_a_pacs_009_in_its_json_return` shows it.
+**Open.** The statement's entry still has no `UETR`; `RtrInf` has the original's id. Deriving it would change closed statements, and for a pacs.009 that
+id is a hash. Recording it in a new pacs.004 was built and reverted: the independent checker takes a UETR that the message did not have for a wrong record.
+`statement_has_the_uetr_of_the_original_in_a_return_by_another_route` shows it.

@@ -12,7 +12,6 @@
 //! | Shares a key with another, and either is flagged | `PDNG DUPL` |
 //! | Can be an old record that lacks its UETR or `TxId` | `PDNG DUPL` |
 //! | Arrives in a region that its bank may not debit, or is flagged and outside the home region | `PDNG NARR` |
-//! | Is too large for its details | `RJCT FF01` |
 //! | Any other | It is routed and recorded |
 //!
 //! If the bank can have debited another region, the table is applied again with the other regions'
@@ -283,12 +282,7 @@ impl Resolver<'_> {
                      no region has this one yet; send it there, or without the flag if no copy of \
                      it went to another region",
                 ),
-                true => match instruction.document.check_length() {
-                    Err(reason) if self.context.version >= ProtocolVersion::V4 => {
-                        reject_payment(reason)
-                    }
-                    _ => Resolution::New,
-                },
+                true => Resolution::New,
                 false => withhold_payment(
                     ReasonCode::Narrative,
                     "the bank's payments may debit only its home region, which may have this one; \

@@ -29,7 +29,7 @@ use crate::amount::read_amount;
 use crate::canonical_form::{CanonicalForm, convert_parties};
 use crate::digest::Content;
 use crate::envelope::Envelope;
-use crate::identification::{is_uetr, read_id};
+use crate::identification::read_id;
 use crate::party::{NamedAccount, Party};
 use crate::payment::{GroupAgents, check_count, check_totals, list_transactions};
 use crate::query_fields::{QueryContext, QueryType};
@@ -218,10 +218,6 @@ impl PaymentReturn {
             payment.end_to_end_id.clone_from(&ids.end_to_end_id);
             payment.transaction_id.clone_from(&ids.transaction_id);
             payment.uetr = ids.uetr;
-        } else {
-            // The id of a transfer that was sent as JSON stands for a UETR.
-            let id = original.get_return().map_or(original.id, |link| link.original_id);
-            payment.uetr = is_uetr(&id.into()).then_some(id.0);
         }
         match self.check_terms(original, request.currency == original.currency, context) {
             Ok(deadline_ms) => request.deadline_ms = deadline_ms,

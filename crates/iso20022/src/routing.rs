@@ -221,13 +221,19 @@ impl Route {
         self.debit_account
     }
 
-    /// Makes the transfer of a new payment carry its message, whose length the resolution has checked.
-    /// It needs protocol version 4, and a random `salt`.
-    pub fn add_details(&mut self, instruction: &Instruction, salt: [u8; 16]) {
+    /// Makes the transfer of a new payment carry its message, or rejects a payment that is too large
+    /// for that, which leaves its id unused. It needs protocol version 4, and a random `salt`.
+    pub fn add_details(&mut self, instruction: &mut Instruction, salt: [u8; 16]) {
         if self.credit_account.is_err() || !matches!(instruction.resolution, Resolution::New) {
             return;
         }
-        self.details = Some(TransferDetails::Open { salt, text: instruction.document.to_text() });
+        let document = &instruction.document;
+        match document.check_length() {
+            Ok(_) => self.details = Some(TransferDetails::Open { salt, text: document.to_text() }),
+            Err(reason) => {
+                instruction.resolution = Resolution::Unrecorded(PaymentStatus::Rejected(reason))
+            }
+        }
     }
 
     /// Returns the transfer to submit for `instruction`. The ledger has one reason for both missing

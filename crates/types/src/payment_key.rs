@@ -149,6 +149,9 @@ impl PaymentKey {
     /// No record has this key. It tells a [`Precondition`] from one with the keys of release 0.3.
     pub const VERSION_MARKER: Self = Self([1; 16]);
 
+    /// No record has this key. With it, a [`Precondition`] also requires that no return was refunded.
+    pub const RETURN_REFUND: Self = Self([2; 16]);
+
     /// Returns the key of a received transfer whose sender is not a founding bank. It is scoped by
     /// the receiving bank.
     pub fn from_unlisted_sender(id: TransferId) -> Self {

@@ -7,10 +7,12 @@ use zledger_api::{
 use zledger_iso20022::{Camt053Encoder, Instruction, Router, RoutingContext, convert_payment};
 use zledger_types::{BankId, Transfer};
 
-use crate::chain::Chain;
-use crate::support::{Ledger, edit_message, format_message, format_transaction, parse_instruction};
+use crate::support::{
+    Ledger, edit_message, format_message, format_status, format_transaction, parse_instruction,
+    parse_payments,
+};
 
-pub fn create_transfer(instruction: &Instruction) -> Transfer {
+pub fn create_transfer(instruction: &mut Instruction) -> Transfer {
     let Ledger { genesis, directory, time, .. } = &Ledger::new();
     let context = RoutingContext { genesis, directory, time_ms: time.as_millisecond() as u64 };
     let mut route = Router::new(context, BankId(1)).unwrap().route_payment(instruction);
@@ -19,12 +21,12 @@ pub fn create_transfer(instruction: &Instruction) -> Transfer {
 }
 
 fn get_details(message: &str) -> String {
-    create_transfer(&parse_instruction(message).unwrap()).get_details().unwrap().to_owned()
+    create_transfer(&mut parse_instruction(message).unwrap()).get_details().unwrap().to_owned()
 }
 
 /// Returns the `Ntry` of the credit of `message`. Without `is_payment`, it came from the JSON API.
 fn encode_credit(message: &str, is_payment: bool) -> String {
-    let transfer = create_transfer(&parse_instruction(message).unwrap());
+    let transfer = create_transfer(&mut parse_instruction(message).unwrap());
     let entry = StatementEntry {
         number: 1,
         kind: EntryKind::Credit,
@@ -81,10 +83,11 @@ fn payment_above_the_limit_is_rejected_and_not_truncated() {
     let texts = "<Ustrd>text</Ustrd>".repeat(1000);
     let message =
         edit_message(&[("</CdtTrfTxInf>", &format!("<RmtInf>{texts}</RmtInf></CdtTrfTxInf>"))]);
-    let (ledger, mut chain) = (Ledger::new(), Chain::default());
-    assert_eq!(chain.submit_message(&ledger, &message), "RJCT FF01");
-    assert!(chain.records.is_empty());
-    assert_eq!(chain.submit_message(&ledger, &edit_message(&[])), "ACSC");
+    let mut payment = parse_payments(message).unwrap().remove(0);
+    let instruction = payment.instruction.as_mut().unwrap();
+    assert_eq!(create_transfer(instruction).get_details(), None);
+    assert!(!instruction.is_recorded(), "the rejection uses up the id");
+    assert_eq!(format_status(&payment.create_report(None, None).status), "RJCT FF01");
 }
 
 #[test]

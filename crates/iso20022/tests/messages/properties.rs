@@ -195,7 +195,7 @@ fn statements_and_reports_are_valid_for_the_longest_values() {
         let return_id = draw_text(rng, MAX_RETURN_ID_BYTES).replace(|it: char| !it.is_ascii(), "y");
         let information = format!("return {return_id} of {}", Uuid::max().simple());
         let link = ReturnLink { original_id: Uuid::max(), number: 1, return_id, reason_code: None };
-        let transfer = create_transfer(&parse_instruction(&message).unwrap());
+        let transfer = create_transfer(&mut parse_instruction(&message).unwrap());
         let statement = encode_statement(&transfer, Some(link));
         assert_valid(&statement, "camt.053.001.08");
         assert_eq!(list_texts(&statement, "AddtlInf").concat(), information);
@@ -226,7 +226,7 @@ fn details_and_statements_keep_the_white_space_of_a_text() {
         let name = draw_text(rng, 140);
         let message = draw_message(rng, &format!("<RmtInf>{parts}</RmtInf>"))
             .replace("<Nm>Erika Muster</Nm>", &format_element("Nm", &name));
-        let transfer = create_transfer(&parse_instruction(message).unwrap());
+        let transfer = create_transfer(&mut parse_instruction(message).unwrap());
         for document in [transfer.get_details().unwrap(), &encode_statement(&transfer, None)] {
             assert_eq!(list_texts(document, "Ustrd"), texts, "{seed}");
             assert_eq!(list_texts(document, "Nm")[1], name, "{seed}");

@@ -32,13 +32,15 @@ struct Generation {
 /// Every key that the leader has proposed above `floor_height`.
 pub(super) struct RecentKeys {
     floor_height: u64,
+    /// The last proposed block that may refund a return.
+    refund_height: u64,
     /// Oldest first.
     generations: VecDeque<Generation>,
 }
 
 impl RecentKeys {
     pub fn new(floor_height: u64) -> Self {
-        Self { floor_height, generations: VecDeque::new() }
+        Self { floor_height, refund_height: 0, generations: VecDeque::new() }
     }
 
     /// A lookup that covered less than this must be repeated.
@@ -67,10 +69,19 @@ impl RecentKeys {
         }
     }
 
+    /// Records that the block at `height` may refund a return.
+    pub fn record_refund(&mut self, height: u64) {
+        self.refund_height = height;
+    }
+
     /// Returns whether another submission than `origin` has a guarded key of `submission` above its
     /// lookup. Every part of a submission checks all of its keys before it can replace their entries.
     pub fn has_guarded_key(&self, origin: Origin, submission: &Submission) -> bool {
         let Submission { covered_height, requests, guarded_keys, .. } = submission;
+        if self.refund_height > *covered_height && guarded_keys.contains(&PaymentKey::RETURN_REFUND)
+        {
+            return true;
+        }
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let mut added_keys = Vec::new();
         if !guarded_keys.is_empty() && !guarded_keys.contains(&PaymentKey::VERSION_MARKER) {

@@ -397,6 +397,10 @@ impl Batcher {
             }
         }
         responses.iter().for_each(|&(origin, _)| self.holds.record_response(origin, last_height));
+        // A block's commands follow its requests.
+        if deliveries.iter().any(|delivery| delivery.may_refund_return) {
+            self.keys.record_refund(last_height);
+        }
         self.keys.evict();
         for request in blocks.iter().flat_map(|block| &block.requests) {
             if let Request::Administer(it) = request {
@@ -464,6 +468,9 @@ impl Batcher {
                 }
                 if let Request::Transfer(transfer) = &request {
                     self.keys.record_payment(origin, transfer, height);
+                }
+                if matches!(request.get_operation(), Request::Cancel(it) if it.transfer.get_return().is_some()) {
+                    self.keys.record_refund(height);
                 }
                 block.requests.push(request);
             }

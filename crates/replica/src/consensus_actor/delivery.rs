@@ -30,6 +30,8 @@ pub struct Delivery {
     pub(super) expanded_byte_count: usize,
     pub(super) weight: usize,
     pub(super) kind: DeliveryKind,
+    /// A refusal does not show whether its hold is a return.
+    pub(super) may_refund_return: bool,
     /// Those of its holds, which the block's time decides.
     deadlines_ms: Vec<u64>,
     version: ProtocolVersion,
@@ -66,6 +68,14 @@ impl Delivery {
             }
             Command::Control(_) => panic!("`command` is a control command, which is not paced"),
         };
+        let may_refund_return = match command {
+            Command::ExpireHolds(holds) => {
+                holds.iter().any(|it| it.transfer.get_return().is_some())
+            }
+            Command::DeliverOutcomes(_, outcomes)
+            | Command::DeliverPlannedOutcomes(_, outcomes, _) => !outcomes.refusals.is_empty(),
+            _ => matches!(kind, DeliveryKind::Outcomes(_)),
+        };
         let has_holds = !matches!(kind, DeliveryKind::Outcomes(_))
             || matches!(command, Command::DeliverPlannedOutcomes(..));
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
@@ -78,6 +88,7 @@ impl Delivery {
             expanded_byte_count,
             weight,
             kind,
+            may_refund_return,
             deadlines_ms,
             version,
             prefetch_hash,

@@ -14,8 +14,8 @@ use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
 use zledger_types::{
-    BankId, CredentialId, LATEST_HEIGHT, MAX_BATCH_DETAILS_BYTES, Position, Precondition, Request,
-    Signer,
+    BankId, CredentialId, LATEST_HEIGHT, MAX_BATCH_DETAILS_BYTES, PaymentKey, Position,
+    Precondition, Request, Signer,
 };
 
 use super::Service;
@@ -253,6 +253,12 @@ impl<P: Ports> Service<P> {
                     self.read_state(deadline_us, |_| ()).await?;
                 }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
+                Err(SubmitError::StaleLookup)
+                    if precondition.keys.contains(&PaymentKey::RETURN_REFUND) =>
+                {
+                    let cause = "an earlier return may have been refunded meanwhile";
+                    return Err(ServiceError::PreconditionFailed(cause.to_owned()));
+                }
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {
                         return Err(self.describe_unavailability());
@@ -271,6 +277,10 @@ impl<P: Ports> Service<P> {
         submission: &mut Submission,
     ) -> Result<(), ServiceError> {
         submission.guarded_keys = precondition.keys.clone();
+        // The index has no key of a refund, so the leader checks every block above the lookup.
+        if precondition.keys.contains(&PaymentKey::RETURN_REFUND) {
+            submission.covered_height = submission.covered_height.min(precondition.height);
+        }
         submission.required_term = precondition.claim.map(|claim| claim.term);
         if precondition.claim.is_some_and(|claim| {
             claim.term != self.context.consensus_actor.get().consensus.term

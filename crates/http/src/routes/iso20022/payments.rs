@@ -142,7 +142,7 @@ async fn route_payments<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     settings: RegionSettings,
-    payments: Vec<Payment>,
+    mut payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
     let later_times_ms = [settings.time_ms, TimeBounds::UNKNOWN.latest_ms];
     if !list_instructions(&payments).all(|it| it.has_same_schedule_at(later_times_ms)) {
@@ -166,19 +166,21 @@ async fn route_payments<B: Backend>(
         if has_details {
             check_details_bytes(&payments)?;
         }
-        let route_payment = |instruction: &Instruction| {
-            let (mut route, id) = (router.route_payment(instruction), instruction.end_to_end_id());
-            if has_details {
-                route.add_details(instruction, generate_salt());
-            }
+        let route_payment = |instruction: &mut Instruction| {
+            let mut route = router.route_payment(instruction);
+            let id = instruction.end_to_end_id();
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
                 return Err(create_unclear_schedule_error(id));
             }
+            if has_details {
+                route.add_details(instruction, generate_salt());
+            }
             Ok(route)
         };
-        let routes = list_instructions(&payments).map(route_payment).collect::<Result<_>>()?;
+        let instructions = payments.iter_mut().flat_map(|payment| &mut payment.instruction);
+        let routes = instructions.map(route_payment).collect::<Result<_>>()?;
         Ok((payments, routes))
     };
     service.run_job(item_count, route).await
