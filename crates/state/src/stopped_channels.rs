@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Head, OutcomeBatch, Reason,
-    RegionId, VerdictRecord,
+    AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Head, OutcomeBatch,
+    ProtocolVersion, Reason, RegionId, VerdictRecord,
 };
 
 use crate::cross_region::CrossRegionState;
@@ -25,7 +25,9 @@ impl CrossRegionState {
             AdminAction::DecideHolds(verdict) => {
                 let view = &self.channels[verdict.destination.index()].view;
                 let has_open_hold = view.resolved_count < view.sent_count;
-                if !has_open_hold || !self.is_channel_final(verdict.destination) {
+                let has_conflict = next.protocol_version >= ProtocolVersion::V5
+                    && next.readmissions.find_conflicting_verdict(self.region, verdict).is_some();
+                if !has_open_hold || has_conflict || !self.is_channel_final(verdict.destination) {
                     return Err(Reason::InvalidCommand);
                 }
                 let (verdict, end_sequence) = (verdict.clone(), view.sent_count);

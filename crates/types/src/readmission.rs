@@ -13,8 +13,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, CertifiedHead, CredentialId, Currency, OutcomeBatch, RegionId, Stream, Tally, Transfer,
-    TreeHead, VerdictRecord,
+    Amount, CertifiedHead, ChannelVerdict, CredentialId, Currency, OutcomeBatch, RegionId, Stream,
+    Tally, Transfer, TreeHead, VerdictRecord,
 };
 
 /// The largest length of an attestation or a justification in bytes.
@@ -236,6 +236,16 @@ impl Readmissions {
         let last = self.verdicts.iter().rfind(|it| it.verdict.destination == destination)?;
         let mut records = [source, destination].into_iter().filter_map(|it| self.find_latest(it));
         records.all(|record| record.height < last.height).then_some(last)
+    }
+
+    /// Returns the verdict in force that `verdict` would change. `source` is this region.
+    pub fn find_conflicting_verdict(
+        &self,
+        source: RegionId,
+        verdict: &ChannelVerdict,
+    ) -> Option<&VerdictRecord> {
+        let record = self.find_verdict(source, verdict.destination);
+        record.filter(|record| !record.verdict.has_same_endings(verdict))
     }
 
     /// Returns the late endings of the holds for `destination`.

@@ -1,5 +1,7 @@
 //! An operator's verdict on the holds of a stopped channel that no evidence decides.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CredentialId, Reason, RegionId, RequestKey};
@@ -31,6 +33,12 @@ impl ChannelVerdict {
     pub fn get_refusal(&self, key: RequestKey) -> Option<Reason> {
         let is_refund = (self.ending == HoldEnding::Refund) != self.exceptions.contains(&key);
         is_refund.then_some(Reason::ChannelStopped)
+    }
+
+    /// Returns whether `other` states the same `ending` and `exceptions`, in any order.
+    pub fn has_same_endings(&self, other: &Self) -> bool {
+        self.ending == other.ending
+            && BTreeSet::from_iter(&self.exceptions) == BTreeSet::from_iter(&other.exceptions)
     }
 }
 

@@ -138,7 +138,7 @@ impl BlockRules<'_> {
                 ))?;
             }
             AdminAction::DecideHolds(ref verdict) => {
-                self.record_verdict(&mut settings.readmissions, verdict, sender)?;
+                self.record_verdict(settings, verdict, sender)?;
             }
             AdminAction::DeclareLoss { region, ref justification } => {
                 require_valid(self.is_peer(region) && readmissions::is_text_valid(justification))?;

@@ -112,7 +112,7 @@ impl BlockRules<'_> {
     /// Executes a `DecideHolds` command.
     pub(super) fn record_verdict(
         &self,
-        state: &mut Readmissions,
+        settings: &mut Administration,
         verdict: &ChannelVerdict,
         operator: CredentialId,
     ) -> Result<(), Reason> {
@@ -120,6 +120,15 @@ impl BlockRules<'_> {
         let peer = verdict.destination.index();
         require_valid(self.has_alarm[peer] || self.has_alarm[self.region.index()])?;
         let end_sequence = self.open_ends[peer].ok_or(Reason::InvalidCommand)?;
+        let state = &mut settings.readmissions;
+        if settings.protocol_version >= ProtocolVersion::V5
+            && let Some(VerdictRecord { verdict: earlier, .. }) =
+                find_verdict(state, self.region, verdict.destination)
+        {
+            let [old_keys, new_keys] =
+                [earlier, verdict].map(|it| BTreeSet::from_iter(&it.exceptions));
+            require_valid(earlier.ending == verdict.ending && old_keys == new_keys)?;
+        }
         let (verdict, height) = (verdict.clone(), self.height);
         state.verdicts.push(VerdictRecord { verdict, operator, height, end_sequence });
         Ok(())

@@ -48,6 +48,9 @@ pub(crate) async fn send_command<B: Backend>(
         false => check.require_active().await?,
     }
     service.check_settlement_accounts(&request, required_checks).await?;
+    if let AdminAction::DecideHolds(verdict) = &request.action {
+        super::readmission::check_verdict(&service, verdict).await?;
+    }
     let action = request.action.get_name();
     tracing::info!(%id, %operator, action, "received an administration command");
     service.submit_request(operator, id, Request::Administer(Box::new(request))).await

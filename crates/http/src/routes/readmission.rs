@@ -11,7 +11,8 @@ use utoipa::IntoParams;
 use zledger_api as api;
 use zledger_types::service::EvidenceQuery;
 use zledger_types::{
-    HoldDecision, HoldVerdict, ReadmissionRecord, ReadmissionRequest, Shortfall, encoding::Format,
+    ChannelVerdict, HoldDecision, HoldVerdict, ReadmissionRecord, ReadmissionRequest, Shortfall,
+    encoding::Format,
 };
 
 use super::{Caller, Shared};
@@ -21,6 +22,7 @@ use crate::{
     decode::Query,
     error::{Error, Result},
     render::{Renderer, encode_json},
+    service::Service,
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -99,6 +101,26 @@ pub(crate) async fn get_readmissions<B: Backend>(
             height: record.height,
         })),
     }))
+}
+
+/// Refuses a `verdict` that would change the one in force. Execution rejects it only from protocol
+/// version 5 on, and names no cause.
+pub(super) async fn check_verdict<B: Backend>(
+    service: &Service<B>,
+    verdict: &ChannelVerdict,
+) -> Result<()> {
+    let settings = service.backend.read_settings().await?;
+    let readmissions = &settings.administration.readmissions;
+    let Some(record) = readmissions.find_conflicting_verdict(service.region, verdict) else {
+        return Ok(());
+    };
+    let detail = format!(
+        "the verdict at height {} gives these holds other endings, and cannot be changed; \
+         `zledger admin readmissions` lists it",
+        record.height
+    );
+    let destination = service.renderer.get_region_name(verdict.destination);
+    Err(Error::for_invalid_field("destination", destination, detail))
 }
 
 fn render_record(renderer: &Renderer, record: &ReadmissionRecord) -> api::ReadmissionRecord {

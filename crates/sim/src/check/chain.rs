@@ -44,6 +44,8 @@ pub(super) struct Chain {
     pub closed_regions: BTreeSet<RegionId>,
     /// The regions about which it has an alarm.
     pub stopped_regions: BTreeSet<RegionId>,
+    /// The regions about which it has a verdict that no readmission has followed.
+    pub decided_regions: BTreeSet<RegionId>,
     /// The regions of which it has recorded a final head.
     pub final_regions: BTreeSet<RegionId>,
     /// The height of each region's recorded head.
@@ -344,6 +346,7 @@ impl Chain {
         let is_new = epoch > self.approved_epochs[region.index()];
         if is_new {
             self.approved_epochs[region.index()] = epoch;
+            self.decided_regions.remove(&region);
             self.closed_regions.insert(region);
             self.stopped_regions.remove(&region);
         }

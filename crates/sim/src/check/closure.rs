@@ -10,7 +10,7 @@ use zledger_consensus::Entry;
 use zledger_replica::decode_block;
 use zledger_types::{
     Alarm, CertifiedHead, ChannelVerdict, Command, Control, Cut, Event, Head, HoldEnding,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal, RegionId,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId,
 };
 
 use super::chain::Events;
@@ -163,11 +163,17 @@ impl Checker {
         region: RegionId,
         verdict: &ChannelVerdict,
     ) -> Result<(), Reason> {
+        let is_final = self.get_version(region) >= ProtocolVersion::V5;
         let channel = &mut self.channels[region.index()][verdict.destination.index()];
-        let is_valid = self.chains[region.index()].stopped_regions.contains(&verdict.destination)
+        let chain = &mut self.chains[region.index()];
+        let has_conflict = chain.decided_regions.contains(&verdict.destination)
+            && channel.verdict.as_ref().is_some_and(|it| it.exceptions != verdict.exceptions);
+        let is_valid = chain.stopped_regions.contains(&verdict.destination)
+            && !(is_final && has_conflict)
             && channel.holds.iter().any(|hold| hold.resolution.is_none());
         is_valid.then_some(()).ok_or(Reason::InvalidCommand)?;
         channel.verdict = Some(verdict.clone());
+        chain.decided_regions.insert(verdict.destination);
         Ok(())
     }
 

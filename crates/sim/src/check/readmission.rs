@@ -120,6 +120,7 @@ impl Checker {
         if let Some(skipped) = skipped {
             self.skip_lost_region(skipped, (region, epoch), &lost);
         }
+        self.chains[region.index()].decided_regions.clear();
         self.rebuild = Some(Rebuild::default());
         entries.iter().try_for_each(|entry| self.check_entry(region, entry))?;
         let rebuild = self.rebuild.take().expect("no step removes it");

@@ -119,6 +119,23 @@ fn verdict_ends_each_open_hold_once() {
 }
 
 #[test]
+fn second_verdict_cannot_change_the_endings_of_the_first() {
+    let mut a = close_channel();
+    assert_eq!(administer(&mut a, create_verdict(HoldEnding::Refund, &[0, 599])), Outcome::Settled);
+    for (ending, exceptions) in [
+        (HoldEnding::Refund, &[2][..]),
+        (HoldEnding::Refund, &[]),
+        (HoldEnding::Refund, &[0, 2, 599]),
+        (HoldEnding::Release, &[0, 599]),
+    ] {
+        assert_eq!(administer(&mut a, create_verdict(ending, exceptions)), INVALID);
+    }
+    assert_eq!(administer(&mut a, create_verdict(HoldEnding::Refund, &[599, 0])), Outcome::Settled);
+    while apply_command(&mut a, Command::ApplyVerdict(B, u64::MAX)) != CommandResult::Ignored {}
+    assert_eq!(a.get_balance(0), (998, 0));
+}
+
+#[test]
 fn approval_voids_a_verdict_that_was_not_applied() {
     let mut a = close_channel();
     administer(&mut a, create_verdict(HoldEnding::Release, &[]));
@@ -128,6 +145,7 @@ fn approval_voids_a_verdict_that_was_not_applied() {
     raise_alarm(&mut a);
     assert_eq!(apply_command(&mut a, Command::ApplyVerdict(B, 600)), CommandResult::Ignored);
     assert_eq!(a.get_balance(0), (748, 252));
+    assert_eq!(administer(&mut a, create_verdict(HoldEnding::Refund, &[])), Outcome::Settled);
 }
 
 #[test]

@@ -139,12 +139,16 @@ impl Generator {
                 transfers: self.draw_list(|this| this.create_shortfall().transfer.get_key()),
                 justification: self.draw_text(),
             },
-            17 => AdminAction::DecideHolds(ChannelVerdict {
-                destination: self.draw_region(),
-                ending: HoldEnding::Refund,
-                exceptions: Vec::new(),
-                justification: self.draw_text(),
-            }),
+            17 => {
+                let (destination, justification) = (self.draw_region(), self.draw_text());
+                let ending = self.draw_from(&[HoldEnding::Refund, HoldEnding::Release]);
+                AdminAction::DecideHolds(ChannelVerdict {
+                    destination,
+                    ending,
+                    exceptions: Vec::new(),
+                    justification,
+                })
+            }
             18 => AdminAction::SetRecoveryQuorum(
                 self.draw_option(|this| this.draw_from(&[0, 5, 6, 9, 10])),
             ),
