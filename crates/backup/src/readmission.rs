@@ -20,7 +20,7 @@ use zledger_replica::decode_block;
 use zledger_replica::log_proof::{EpochEvidence, LogEnd};
 use zledger_replica::readmission::{
     EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes,
-    plan_readmission, require_common_prefix,
+    list_unrequested_refunds, plan_readmission, require_common_prefix,
 };
 use zledger_state::Ledger;
 use zledger_types::encoding::Format;
@@ -40,6 +40,7 @@ use crate::{Archive, CheckOptions, Clearance, Progress};
 const REQUEST_FILE: &str = "readmission-request.json";
 const LOST_WRITES_FILE: &str = "lost-writes.json";
 const INDETERMINATE_FILE: &str = "indeterminate-holds.json";
+const REFUNDED_FILE: &str = "refunded-holds.json";
 
 /// The operator's inputs to [`request_readmission`].
 pub struct RequestOptions {
@@ -83,6 +84,10 @@ pub struct ReadmissionReport {
     pub indeterminate_count: u64,
     /// The file that lists them.
     pub indeterminate_file: PathBuf,
+    /// The number of outgoing holds that are refunded although no known request cancelled them.
+    pub refunded_count: usize,
+    /// The file that lists them.
+    pub refunded_file: PathBuf,
     /// The number of transfers with a new shortfall.
     pub shortfall_count: usize,
     /// What the evidence shows of the writes that are not repeated.
@@ -104,6 +109,14 @@ struct ListedHold {
     credit_account: String,
     amount: String,
     currency: &'static str,
+}
+
+/// An item of [`REFUNDED_FILE`].
+#[derive(Serialize)]
+struct ListedRefund {
+    #[serde(flatten)]
+    hold: ListedHold,
+    reason: &'static str,
 }
 
 impl ListedHold {
@@ -299,7 +312,7 @@ pub async fn prepare_readmission(
         let shortfall_count = ledger.administration().readmissions.shortfalls.len();
         (sum(|peer| peer.sent_count), sum(|peer| peer.decided_count), shortfall_count)
     };
-    let before = count_items(&backup.ledger);
+    let (before, base_view) = (count_items(&backup.ledger), backup.ledger.get_view());
     let options = RebuildOptions {
         request: ReadmissionRequest { region, epoch, base, attestation: document.attestation },
         operator,
@@ -321,6 +334,13 @@ pub async fn prepare_readmission(
         None => plan_rebuild(archive, genesis, &mut backup, &peers, &options)?,
     };
     let after = count_items(&backup.ledger);
+    let refunds = list_unrequested_refunds(&base_view, &backup.ledger, &backup.outbox)?;
+    let refunds = Vec::from_iter(refunds.into_iter().map(|(hold, reason)| ListedRefund {
+        hold: ListedHold::new(genesis, &hold),
+        reason: reason.as_str(),
+    }));
+    let refunded_file = archive.directory.join(REFUNDED_FILE);
+    write_json(&refunded_file, &refunds)?;
     clearance.execute_restore_block(&mut backup)?;
     let lost_writes_file = archive.directory.join(LOST_WRITES_FILE);
     write_json(&lost_writes_file, &options.lost_writes)?;
@@ -333,6 +353,8 @@ pub async fn prepare_readmission(
         rebuilt_decision_count: after.1 - before.1 - indeterminate_count,
         indeterminate_count,
         indeterminate_file,
+        refunded_count: refunds.len(),
+        refunded_file,
         shortfall_count: after.2 - before.2,
         lost_writes: options.lost_writes,
         lost_writes_file,

@@ -310,7 +310,7 @@ pub enum Reason {
     HomeRegionMismatch,
     /// An alarm stopped the channel before the destination decided on the hold.
     ChannelStopped,
-    /// The sending bank cancelled the hold.
+    /// The sending bank cancelled the hold, or may have in a block that its region has lost.
     Cancelled,
     /// The hold to cancel has ended, or may have been sent.
     TooLate,

@@ -15,6 +15,7 @@ mod members;
 mod other_losses;
 mod outcomes;
 mod outgoing;
+mod refunds;
 
 use std::io;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use self::incoming::LostDecisions;
 pub use self::losses::list_lost_writes;
 pub use self::other_losses::require_base_before_loss;
 use self::outcomes::ProvenCredits;
+pub use self::refunds::list_unrequested_refunds;
 
 /// The new epoch starts this far above every known head. A peer's mirror can have a later lost
 /// height than its heads, and recognizes that by the range.

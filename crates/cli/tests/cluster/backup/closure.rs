@@ -10,8 +10,8 @@ use super::accepted_rollback::{
     wait_for_own_alarm,
 };
 use super::drill::{
-    APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
-    restore_region, write_unchecked_request,
+    APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, read_refunds, readmit_region,
+    reconcile, restore_region, write_unchecked_request,
 };
 use super::{assert_refusal, back_up, restore_single_replica};
 use crate::activity::read_statement;
@@ -112,6 +112,7 @@ async fn readmit_after_closure(cluster: TestCluster) -> TestCluster {
     cluster.settle_transfer("va:1:1", "fra:1:1", 3).await;
     wait_for_checkpoint_of(&cluster, "va", "fra").await;
     cluster.run_json(&format!("{READMIT} --indeterminate refund --justification case-7")).await;
+    assert_eq!(read_refunds(&cluster), [(refunded[1].id, Reason::ChannelStopped)].into());
     restore_region(&cluster).await;
     // The lost head proves these credits, so the verdict does not apply.
     for request in &skipped {
@@ -146,6 +147,7 @@ async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
         |request: &TransferRequest| format!("{decide} fra --except 1/{}", request.id);
     assert_refusal(&cluster, &with_exception(&refunded[0]), "is no open hold").await;
     cluster.run_text(&with_exception(&skipped[1])).await;
+    assert_refusal(&cluster, &format!("{decide} fra"), "cannot be changed").await;
     assert_eq!(cluster.wait_until_final(&skipped[0]).await, STOPPED);
     assert_eq!(cluster.wait_until_final(&skipped[1]).await, (Settled, None));
     assert_eq!(cluster.get_balances("fra:1:1").await, (95, 0));

@@ -1,7 +1,7 @@
 //! The runbook's procedure for a region that loses every disk, and what auditors see afterwards.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use zledger_backup::Archive;
-use zledger_client::api::{OutcomeStatus, Reason, ReceiptMode, TransferRequest, Uuid};
+use zledger_client::api::{LinkMode, OutcomeStatus, Reason, ReceiptMode, TransferRequest, Uuid};
 use zledger_config::load_trust_root;
 use zledger_replica::decode_block;
 use zledger_state::{Ledger, MemoryOutbox};
@@ -73,6 +73,14 @@ pub(super) async fn restore_region(cluster: &TestCluster) {
     let replicas = cluster.topology.list_region_replicas("sg");
     let report = restore_and_recover(cluster, "backup", &replicas).await;
     assert!(!report["losses"].to_string().contains("has seen"), "{report}");
+}
+
+/// Returns the reason of each hold that `readmit` has listed as refunded, by its id.
+pub(super) fn read_refunds(cluster: &TestCluster) -> BTreeMap<Uuid, Reason> {
+    let path = cluster.get_directory().join("backup/refunded-holds.json");
+    let holds: Vec<Value> = zledger_config::read_json(&path).unwrap();
+    let parse_hold = |hold: &Value| serde_json::from_value(json!([hold["id"], hold["reason"]]));
+    holds.iter().map(parse_hold).collect::<Result<Vec<_>, _>>().unwrap().into_iter().collect()
 }
 
 /// Requires a final reconciliation, and returns its totals.
@@ -140,15 +148,21 @@ async fn list_unknown_ids(
     unknown_ids
 }
 
-/// Returns the state of `sg` after the last block of the backup in `cluster_directory`.
-fn execute_backup(cluster_directory: &Path) -> RegionView {
+/// Returns the state of `sg` after the last signing point, and after the last block, of the backup
+/// in `cluster_directory`.
+fn execute_backup(cluster_directory: &Path) -> [RegionView; 2] {
     let genesis = Arc::new(load_trust_root(&cluster_directory.join("trust-root.json")).unwrap());
     let archive = Archive::open(&cluster_directory.join("backup"), &genesis).unwrap();
     let (mut ledger, mut outbox) = (Ledger::new(genesis, RegionId(0)), MemoryOutbox::default());
+    let mut signed_view = ledger.get_view();
     for entry in archive.read_files().flat_map(Result::unwrap) {
-        ledger.execute(&decode_block(&entry).unwrap(), &mut outbox).unwrap();
+        let block = decode_block(&entry).unwrap();
+        ledger.execute(&block, &mut outbox).unwrap();
+        if block.is_signing_point {
+            signed_view = ledger.get_view();
+        }
     }
-    ledger.get_view()
+    [signed_view, ledger.get_view()]
 }
 
 /// Returns the ids of the holds that the rebuild must cancel: those that are outside their
@@ -159,12 +173,17 @@ async fn list_expected_cancellations(
     transfers: &[TransferRequest],
 ) -> BTreeSet<Uuid> {
     let directory = cluster.get_directory().to_owned();
-    let backup = tokio::task::spawn_blocking(move || execute_backup(&directory)).await.unwrap();
+    let [signed, backup] =
+        tokio::task::spawn_blocking(move || execute_backup(&directory)).await.unwrap();
     let mut cancelled_ids = BTreeSet::new();
     for (index, region) in REGIONS.into_iter().enumerate().skip(1) {
         let holds = transfers.iter().filter(|it| it.credit_account.get_region() == region);
         let holds = holds.take(backup.peers[index].sent_count as usize);
         let sendable_count = backup.channels[index].cancellations.sendable_count as usize;
+        // On a connected link, only the holds of the last signing interval of 25 ms can be refunded.
+        if signed.peers[index].link.mode == zledger_types::LinkMode::Connected {
+            assert_eq!(sendable_count as u64, signed.peers[index].sent_count, "{region}");
+        }
         let unsent_holds = Vec::from_iter(holds.skip(sendable_count).cloned());
         let undecided_ids = list_unknown_ids(cluster, region, &unsent_holds).await;
         println!(
@@ -232,6 +251,7 @@ async fn run_drill(replica_count: u8, batch_size: usize, stops_backup: bool) {
         plan_rebuild(&cluster, "deliver").await;
         let transfers = sent[0].borrow().clone();
         let cancelled_ids = list_expected_cancellations(&cluster, &transfers).await;
+        assert_eq!(BTreeSet::from_iter(read_refunds(&cluster).into_keys()), cancelled_ids);
         restore_region(&cluster).await;
         println!("ready at {:.1?}", loss_time.elapsed());
         // The last batch may have had no reply.
@@ -281,6 +301,80 @@ async fn region_that_is_lost_under_load_settles_each_transfer_once() {
 #[ignore = "loads 21 replicas, so .ci/run runs it apart from the other cluster tests"]
 async fn reference_cluster_recovers_from_a_lost_region() {
     run_drill(7, 60, false).await;
+}
+
+#[tokio::test]
+async fn region_that_is_lost_in_an_outage_lists_the_backlog_that_it_refunds() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    for (account, balance) in [("sg:1:1", BALANCE), ("fra:2:1", 0), ("va:2:1", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    cluster.run_json(&format!("{WATCH} before.json")).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let mut backlog = Vec::new();
+    for region in ["fra", "va"] {
+        wait_until_autonomous(&cluster, region).await;
+        // More than one channel batch.
+        backlog.extend((0..300).map(|_| build_transfer("sg:1:1", &format!("{region}:2:1"), 1)));
+    }
+    send_batch(&cluster, &backlog, &BTreeSet::new()).await;
+    // The bank has asked for this refund, and must not be told to pay it again.
+    let cancelled = backlog.remove(7);
+    cluster.get_client("bank-1").cancel_transfer("sg", cancelled.id).await.unwrap();
+    back_up(&cluster).await;
+    lose_disks(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    plan_rebuild(&cluster, "deliver").await;
+    let expected = BTreeMap::from_iter(backlog.iter().map(|it| (it.id, Reason::Cancelled)));
+    assert_eq!(read_refunds(&cluster), expected);
+    // A repetition executes the stored plan.
+    let report =
+        cluster.run_text(&format!("{READMIT} --indeterminate deliver --justification drill")).await;
+    assert!(report.contains("it refunds 599 outgoing holds"), "{report}");
+    assert_eq!(read_refunds(&cluster), expected);
+
+    restore_region(&cluster).await;
+    send_batch(&cluster, &backlog, &expected.into_keys().collect()).await;
+    backlog.iter_mut().for_each(|transfer| transfer.id = Uuid::new_v4());
+    send_batch(&cluster, &backlog, &BTreeSet::new()).await;
+    for transfer in [&backlog[298], &backlog[598]] {
+        assert_eq!(cluster.wait_until_final(transfer).await, (OutcomeStatus::Settled, None));
+    }
+    reconcile(&cluster).await;
+    for (account, balance) in [("sg:1:1", BALANCE - 600), ("fra:2:1", 300), ("va:2:1", 300)] {
+        assert_eq!(cluster.get_balances(account).await, (balance, 0), "{account}");
+    }
+    audit_ledger(&cluster).await;
+}
+
+/// A known issue: only the operator's list tells such a refund from the bank's own cancellation.
+#[tokio::test]
+#[should_panic(expected = "the refund has the reason of a bank's cancellation")]
+async fn refund_of_a_readmission_has_its_own_reason() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", BALANCE).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_until_autonomous(&cluster, "fra").await;
+    let hold = build_transfer("sg:1:1", "fra:2:1", 1);
+    cluster.send_transfer(&hold).await;
+    back_up(&cluster).await;
+    lose_disks(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    readmit_region(&cluster, "deliver").await;
+    let (_, reason) = cluster.wait_until_final(&hold).await;
+    assert_ne!(
+        reason,
+        Some(Reason::Cancelled),
+        "the refund has the reason of a bank's cancellation"
+    );
+}
+
+async fn wait_until_autonomous(cluster: &TestCluster, peer: &str) {
+    let is_autonomous = async || cluster.get_link("sg", peer).await.mode == LinkMode::Autonomous;
+    wait_until("the link is autonomous", is_autonomous).await;
 }
 
 #[tokio::test]
