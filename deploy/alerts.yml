@@ -82,6 +82,16 @@ groups:
             One more failure stops the writes of {{ $labels.region }}
           runbook: docs/operators/runbook.md#zledgerquorummarginzero
 
+      - alert: ZledgerSecondCopy
+        expr: >-
+          max by (region) (zledger_epoch and zledger_ready == 1) > min by (region) (zledger_epoch and zledger_ready == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $labels.region }} has ready replicas in two epochs, which can spend one balance
+          runbook: docs/operators/runbook.md#zledgersecondcopy
+
       - alert: ZledgerReplicaDown
         expr: >-
           max without (region, replica) (up{job="zledger"} == 0 or zledger_ready == 0)

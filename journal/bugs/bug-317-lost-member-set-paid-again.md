@@ -26,4 +26,5 @@ replica join it or enter quarantine, as a notice does. One without its first blo
 **Cost.** After a change of members, a start delays the replica's votes by one TLS handshake, or by 2 s if a probed host neither answers
 nor refuses. It follows a leader at once. Each replica opens one connection to each probed host every 2 s.
 
-**Still possible.** A lost set that reaches no replica of the epoch cannot tell its state from an ordinary partition. It runs until 2 s after the partition ends.
+**Still possible.** A lost set that reaches no replica of the epoch cannot tell its state from an ordinary partition. It runs until 2 s after the partition ends,
+and `ZledgerSecondCopy` fails `status --check` on a client that reaches both.

@@ -8,6 +8,6 @@
 
 **Fix.** After a recovery that accepts a loss, a remote read gets 503 until the readable checkpoint has a head from after it. Such a checkpoint was committed later than any that the lost blocks had.
 
-**Test.** The simulator keeps its bound across restores and readmissions, so `Property::RemoteRead` checks this in every seed with a loss.
+**Test.** The simulator keeps its bound across restores and readmissions, and the script `double_loss::remote_reads_do_not_go_backward_after_a_readmission` reads through that moment. Random seeds rarely do.
 
 **Cost.** A region that is restored during an outage serves no remote read until checkpoints resume.

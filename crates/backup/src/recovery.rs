@@ -156,6 +156,18 @@ impl ApiTransport<'_> {
         }
     }
 
+    /// Returns the median of the running replicas' clocks, or 0. The time orders two recoveries that
+    /// know nothing of each other, so it must not be that of the operator's machine.
+    async fn read_median_time_ms(&self) -> u64 {
+        let clients = self.clients.iter().filter(|(index, _)| !self.errors.contains_key(index));
+        let statuses = join_all(clients.map(|(_, client)| client.get_status(self.region))).await;
+        let times = statuses.into_iter().filter_map(|status| Some(status.ok()?.clock?.time));
+        let mut times_ms =
+            Vec::from_iter(times.filter_map(|it| it.as_millisecond().try_into().ok()));
+        times_ms.sort_unstable();
+        times_ms.get(times_ms.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    }
+
     /// Returns a client of a replica that is ready in the epoch, and the number of its alarms about
     /// its own region.
     async fn wait_until_ready(&self, outcome: &RecoveryOutcome) -> Result<(&Client, usize)> {
@@ -208,7 +220,7 @@ fn list_added_urls(sets: &[MemberSet]) -> BTreeMap<u8, String> {
 }
 
 /// Recovers `region`, and waits until it serves. It fills in `options.replicas` from
-/// `replica_urls`, and `options.peers` from the regions other than `skipped_regions`.
+/// `replica_urls`, `options.time_ms` from their clocks, and `options.peers` from the regions other than `skipped_regions`.
 pub async fn run_recovery(
     genesis: &Genesis,
     client: &Client,
@@ -251,7 +263,9 @@ pub async fn run_recovery(
         ApiTransport { region, region_id, clients, errors, peers, options: &options };
     transport.find_replicas(client, replica_urls, report_progress).await?;
     let replicas = BTreeSet::from_iter(transport.clients.keys().copied());
-    let complete_options = RecoveryOptions { replicas, peers: evidence, ..options.clone() };
+    let time_ms = transport.read_median_time_ms().await;
+    let complete_options =
+        RecoveryOptions { replicas, peers: evidence, time_ms, ..options.clone() };
     let outcome = recover_region(&transport, &complete_options).await.map_err(|it| anyhow!(it))?;
 
     let (replica, alarm_count) = transport.wait_until_ready(&outcome).await?;

@@ -4,7 +4,7 @@
 //! removed every replica of the new epoch, and be unknown to all of them, so that no ordinary
 //! connection exists. A probe is a connection of its own, which any replica's certificate may open.
 //! The acceptor writes its [`ReplicaProof`](zledger_types::ReplicaProof) and, if it has started an
-//! epoch, a frame with [`EpochNotice::is_open`] and one with the record.
+//! epoch, a frame with a byte for each flag of its [`EpochNotice`], and one with the record.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -102,13 +102,14 @@ impl EpochProber {
         for frame in &mut frames {
             read_frame(&mut stream, frame).await?;
         }
-        let [proof, is_open, record] = frames;
+        let [proof, flags, record] = frames;
+        let [is_open, has_leader] = <[u8; 2]>::try_from(&flags[..])?.map(|flag| flag == 1);
         let certificate = read_certificate(stream.get_ref().1)?;
         let listing = self.authenticator.find_listing((self.region, replica), &certificate, &proof);
         anyhow::ensure!(listing != Listing::Unlisted, "replica {replica} has no listed key");
         Ok(ProbeReply {
             is_current: listing == Listing::Current && !self.directory.borrow().is_retired(replica),
-            notice: EpochNotice { record: EpochRecord::decode(&record)?, is_open: is_open == [1] },
+            notice: EpochNotice { record: EpochRecord::decode(&record)?, is_open, has_leader },
         })
     }
 }
@@ -133,8 +134,9 @@ pub(crate) async fn answer_probe(
     authenticator: &Authenticator,
     notice: Option<EpochNotice>,
 ) -> io::Result<()> {
-    if let Some(EpochNotice { record, is_open }) = notice {
-        for frame in [authenticator.create_proof(None), vec![is_open.into()], record.encode()] {
+    if let Some(EpochNotice { record, is_open, has_leader }) = notice {
+        let flags = vec![is_open.into(), has_leader.into()];
+        for frame in [authenticator.create_proof(None), flags, record.encode()] {
             write_frame(stream, &frame).await?;
         }
     }
@@ -156,7 +158,13 @@ mod tests {
         let create_reply = |&(replica, is_current, id): &(u8, bool, u64)| {
             let mut record = EpochRecord::default();
             record.start.id = id;
-            (replica, ProbeReply { is_current, notice: EpochNotice { record, is_open: true } })
+            (
+                replica,
+                ProbeReply {
+                    is_current,
+                    notice: EpochNotice { record, is_open: true, has_leader: true },
+                },
+            )
         };
         for (replies, expected_count) in [
             (&[(0, true, 7)][..], 1),

@@ -294,17 +294,16 @@ impl World {
             Ok(RecoveryOutcome { record, .. }) => {
                 tracing::info!(%region, "{}", record.format_reason());
                 self.coverage.count_if(!record.start.may_lack_commits, Counter::LosslessRecovery);
-                recovery.next_attempt_us = self.now_us + ELECTION_WAIT_US;
+                // While timers are late by minutes, no election ends within that wait.
+                let (slack_us, end_us) =
+                    (self.scenario.get_slack_range(), self.now_us + ELECTION_WAIT_US);
+                recovery.next_attempt_us = match slack_us.contains(&end_us) {
+                    true => slack_us.end + ELECTION_WAIT_US,
+                    false => end_us,
+                };
             }
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");
-                // A process is sealed a limited number of times, and the refusal names this remedy.
-                if cause.contains("until it is restarted") {
-                    for address in self.list_voters(region) {
-                        self.kill_process(address);
-                        self.schedule_restart(address);
-                    }
-                }
                 let height =
                     cause.rsplit_once("--accept-loss-above ").and_then(|it| it.1.parse().ok());
                 let is_below_base = height.is_some_and(|it| it < recovery.base_height.get());

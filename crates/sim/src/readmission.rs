@@ -228,11 +228,11 @@ impl World {
         Readmission::Lost(Box::new(LostRegion { is_abandoned: self.declares_losses(), ..lost }))
     }
 
-    /// Erases the disks of both backups' regions, and begins to readmit the first.
+    /// Erases the disks of the backups' regions, and begins to readmit the first.
     #[cfg(test)]
-    pub fn lose_two_regions(&mut self, backup: RegionBackup, other_backup: RegionBackup) {
-        [backup.region, other_backup.region].into_iter().for_each(|it| self.erase_disks(it));
-        let lost = self.request_readmission(backup, Some(other_backup));
+    pub fn lose_regions(&mut self, backup: RegionBackup, other_backup: Option<RegionBackup>) {
+        other_backup.iter().chain([&backup]).for_each(|it| self.erase_disks(it.region));
+        let lost = self.request_readmission(backup, other_backup);
         self.readmission = Readmission::Lost(Box::new(lost));
         self.schedule_event(self.now_us, Event::Readmission);
     }

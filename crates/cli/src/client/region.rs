@@ -3,7 +3,6 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
-use jiff::Timestamp;
 use serde_json::json;
 use zledger_backup::thresholds::{list_missing_thresholds, read_thresholds};
 use zledger_backup::{RecoveryOptions, RecoveryReport, run_recovery};
@@ -65,7 +64,6 @@ pub fn run(Arguments { command: Command::Recover(arguments), options }: Argument
         accepted_loss_height: arguments.accept_loss_above,
         accepts_alarm: arguments.accept_alarm,
         resumes_local_writes: arguments.resume_local_writes,
-        time_ms: Timestamp::now().as_millisecond().try_into()?,
         random: rand::random(),
         ..RecoveryOptions::default()
     };

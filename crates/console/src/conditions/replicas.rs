@@ -1,5 +1,7 @@
 //! Conditions of a region's replicas.
 
+use std::collections::BTreeSet;
+
 use super::{Check, Condition, Urgency, convert_ms};
 use crate::{Quorum, RegionSummary};
 
@@ -38,6 +40,25 @@ pub(super) const CONDITIONS: &[Condition] = &[
             (summary.quorum_margin == Some(0) && summary.replica_count > 1).then(|| {
                 format!("One more failure stops the writes of {name}: {}.", format_count(summary))
             })
+        }),
+    },
+    Condition {
+        name: "ZledgerSecondCopy",
+        urgency: Urgency::Critical,
+        threshold: 0.0,
+        expression: "max by (region) (zledger_epoch and zledger_ready == 1) \
+            > min by (region) (zledger_epoch and zledger_ready == 1)",
+        delay: "30s",
+        summary: "{{ $labels.region }} has ready replicas in two epochs, which can spend one balance",
+        check: Check::Ledger(|overview, _| {
+            let texts = overview.regions.iter().filter_map(|(name, replicas)| {
+                let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
+                let epochs = BTreeSet::from_iter(statuses.filter(|it| it.ready).map(|it| it.epoch));
+                (epochs.len() > 1).then(|| {
+                    format!("{name} has ready replicas in epochs {epochs:?}, which can spend one balance.")
+                })
+            });
+            texts.collect()
         }),
     },
     Condition {

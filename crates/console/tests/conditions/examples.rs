@@ -56,6 +56,11 @@ pub fn list_examples() -> Vec<Example> {
     let hung_disks = [("/sg/*/ready", json!(false)), ("/sg/*/head_age_ms", json!(11_000))];
     add(&[lost, down], "0 of 3 replicas are ready", &hung_disks);
     add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
+    add(
+        &["ZledgerSecondCopy"],
+        "sg has ready replicas in epochs {0, 1}",
+        &[("/sg/2/epoch", json!(1))],
+    );
     add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
 
     // One replica gets 200 writes in 10 s, and `count` of them are counted in the two `paths` too.

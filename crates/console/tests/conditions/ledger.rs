@@ -18,7 +18,7 @@ pub type Edit = (&'static str, Value);
 fn build_status(region: &str, replica: u8, peer: &str) -> Value {
     let no_writes = json!({"count": 0, "failed_count": 0, "unready_count": 0, "slow_count": 0});
     json!({
-        "region": region, "replica": replica, "leader": 0, "term": 1, "height": 9,
+        "region": region, "replica": replica, "leader": 0, "epoch": 0, "term": 1, "height": 9,
         "role": if replica == 0 { "leader" } else { "follower" },
         "quorum_size": 2, "head_age_ms": 20, "ready": true, "has_background_work": false,
         "members": [0, 1, 2], "protocol_version": 2, "max_protocol_version": 2, "is_listing_enforced": true,

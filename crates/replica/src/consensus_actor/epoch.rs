@@ -65,13 +65,23 @@ impl ConsensusActor {
     }
 
     pub(super) fn handle_epoch_probe(&mut self, notices: Vec<EpochNotice>) -> io::Result<()> {
-        for EpochNotice { record, is_open } in notices {
-            self.epoch_state.is_superseded |= self.is_later_epoch(&record);
-            if is_open {
-                self.join_epoch(record)?;
-            }
-        }
+        notices.into_iter().try_for_each(|notice| self.handle_epoch_notice(notice))?;
         self.update_election_suspension();
+        Ok(())
+    }
+
+    pub(super) fn handle_epoch_notice(&mut self, notice: EpochNotice) -> io::Result<()> {
+        // Only clocks order two recoveries that knew nothing of each other. So one host of a
+        // forgotten epoch must not end an epoch that runs.
+        let is_running =
+            self.epoch_state.started_id > 0 && self.consensus.get_status().leader.is_some();
+        if (is_running && !notice.has_leader) || !self.is_later_epoch(&notice.record) {
+            return Ok(());
+        }
+        if notice.is_open {
+            return self.join_epoch(notice.record);
+        }
+        self.epoch_state.is_superseded = true;
         Ok(())
     }
 
@@ -242,15 +252,12 @@ impl ConsensusActor {
         }
     }
 
-    /// Fails to restart the replica in the epoch of `record`, if that follows its own. It is then
+    /// Fails to restart the replica in the epoch of `record`, which follows its own. It is then
     /// behind, because its disk may have forgotten that epoch.
-    pub(super) fn join_epoch(&mut self, record: EpochRecord) -> io::Result<()> {
+    fn join_epoch(&mut self, record: EpochRecord) -> io::Result<()> {
         let (health, log) = (&self.context.health, self.consensus.get_log_report());
         let (start, number) = (record.start, record.get_number());
-        if !self.is_later_epoch(&record)
-            || health.get_identity().quarantine.is_some()
-            || health.is_identity_unreadable()
-        {
+        if health.get_identity().quarantine.is_some() || health.is_identity_unreadable() {
             return Ok(());
         }
         // An unknown epoch with the same number can have higher terms.

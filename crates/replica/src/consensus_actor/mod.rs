@@ -65,6 +65,7 @@ use self::reads::Reads;
 pub(crate) use self::write_fence::HeadVerdict;
 use self::write_fence::{ActiveWriteFence, PauseState};
 use crate::context::Context;
+use crate::epoch::EpochNotice;
 use crate::log_loader::LogLoader;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
@@ -346,7 +347,8 @@ impl Actor for ConsensusActor {
                 _ = reply.send(self.run_recovery_step(step)?)
             }
             ConsensusInput::Message(_, ConsensusActorMessage::Epoch(record)) => {
-                self.join_epoch(*record)?;
+                let notice = EpochNotice { record: *record, is_open: true, has_leader: false };
+                self.handle_epoch_notice(notice)?;
             }
             ConsensusInput::EpochProbe(notices) => self.handle_epoch_probe(notices)?,
             ConsensusInput::Message(from, message)

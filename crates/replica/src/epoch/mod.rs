@@ -136,6 +136,8 @@ pub struct EpochNotice {
     pub record: EpochRecord,
     /// Whether the epoch's first block is committed. Only then may another replica join it.
     pub is_open: bool,
+    /// Whether the sender knows a leader, so that a majority runs in the epoch.
+    pub has_leader: bool,
 }
 
 /// A request to one replica, whose reply is its [`ReplicaReport`] after the step.

@@ -127,6 +127,7 @@ impl<P: Ports> Service<P> {
         Some(EpochNotice {
             record: EpochRecord { requests: Vec::new(), ..(*record).clone() },
             is_open: self.context.consensus_actor.get().is_epoch_open,
+            has_leader: self.context.get_leader().is_some(),
         })
     }
 

@@ -45,7 +45,7 @@ pub fn run_recovery(
         absent_replicas: stopped.into_iter().map(|index| index as u8).collect(),
         statement: "case 4711".to_owned(),
         accepted_loss_height,
-        time_ms: region.get_true_time_ms(),
+        time_ms: region.get_true_time_ms() + region.operator_clock_lead_ms,
         // Of two epochs with one number, the later gets the lower id.
         random: !(region.get_true_time_ms() << 20),
         ..RecoveryOptions::default()
@@ -309,6 +309,27 @@ fn host_of_a_forgotten_epoch_with_the_same_number_is_quarantined() {
     let quarantine = region.get_status(0).storage.quarantine.unwrap();
     assert!(quarantine.cause.contains("may be their only copy"), "{}", quarantine.cause);
     assert!(region.get_status(2).term < forgotten_term);
+}
+
+#[test]
+fn host_of_a_forgotten_epoch_with_a_later_time_does_not_stop_the_region() {
+    let mut region = Region::create(3, 20);
+    let old_disks = [0, 1].map(|index| region.machines[index].disk.deep_copy());
+    region.operator_clock_lead_ms = 8 * 3_600_000;
+    cut_power_and_start(&mut region, &[1, 2]);
+    recover_without_loss(&mut region);
+    region.wait_for_leader();
+    region.run_for(3000);
+    region.kill_all();
+    region.operator_clock_lead_ms = 0;
+    (0..).zip(old_disks).for_each(|(index, disk)| region.restore_machine(index, disk));
+    cut_power_and_start(&mut region, &[0, 1]);
+    recover_without_loss(&mut region);
+    region.send_transfers(4);
+    region.start(2);
+    region.run_for(3000);
+    region.send_transfers(4);
+    assert_waiting(&mut region, 2, "these are in others");
 }
 
 /// Returns a stopped region whose machines were all rolled back once, and the data directory and

@@ -113,6 +113,8 @@ pub struct Region {
     pub settings: Settings,
     /// Whether a replica that asks to be opened again stays stopped instead.
     pub stops_at_failure: bool,
+    /// How far the time that a recovery records is ahead.
+    pub operator_clock_lead_ms: u64,
     pub genesis: Arc<Genesis>,
     now_us: Rc<Cell<u64>>,
     start_count: u64,
@@ -201,6 +203,7 @@ impl Region {
             machines,
             settings,
             stops_at_failure: false,
+            operator_clock_lead_ms: 0,
             genesis,
             now_us,
             start_count: 0,
