@@ -44,3 +44,13 @@ its rebuild with the request in its directory. `region recover` is the last step
 - If no peer has seen a later head, a deposed leader's last block cannot be told from an acknowledged one, and is kept.
 - If all hosts have the same replaced plan of the approved request, it runs. The peers record the request, and not the verdict.
 - `--skip-region` skips these comparisons with that region.
+
+## The simulated operator
+
+In half of the seeds with a loss, the operator first requests from up to four other logs: any prefix of the lost chain, such a prefix with a
+replaced hold, or a chain that an earlier readmission retired. The model knows what each peer has applied, and compares every accepted plan
+with that. A prefix must be accepted unless the manual lists its refusal. After the approval, the operator restores hosts without the rebuild,
+with a superseded one or with a mix, and runs `region recover` with every option. A seal is then a violation.
+
+Only the right backup is ever approved, because the model can roll back only to a state that it has saved. The commands' files, such as the
+manifest and the stored plan, are outside the simulator, and have process tests.

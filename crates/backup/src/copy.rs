@@ -9,16 +9,16 @@ use zledger_consensus::Entry;
 use zledger_replica::{ArchiveSettings, ArchivedLog};
 use zledger_types::Genesis;
 
-use crate::archive::decode_head;
 use crate::overlay::OverlayDisk;
-use crate::source::{Source, check_continuation, describe_wrong_url};
+use crate::source::{Source, check_continuation, read_status};
 use crate::surviving_log::{Difference, SurvivingLog};
 use crate::{Archive, Progress};
 
 /// How much of its earlier files one online run verifies. It lets a backup of any size run often.
 pub(crate) const SCRUB_BYTES: u64 = 256 << 20;
 
-/// Copies the blocks up to the region's latest certified head, at no more than `bytes_per_second`.
+/// Copies the blocks up to a certified head that covers every acknowledged one, at no more than
+/// `bytes_per_second`.
 /// `replica_indexes` lists the region's replicas, of which the followers are asked first.
 pub async fn copy_from_cluster(
     archive: &mut Archive,
@@ -29,17 +29,15 @@ pub async fn copy_from_cluster(
 ) -> Result<()> {
     archive.scrub_files(SCRUB_BYTES)?;
     let region = &archive.manifest.region.clone();
-    let encoded_head = client.get_certified_head(region).await?.head;
-    let head = decode_head(&encoded_head)?.head;
-    ensure!(head.region == archive.region, describe_wrong_url(region));
-    let last_height = head.height();
-    let leader = client.get_status(region).await?.leader.map(usize::from);
+    let leader = read_status(client, region).await?.leader.map(usize::from);
     let mut indexes = Vec::from_iter(replica_indexes.rev());
     indexes.sort_by_key(|&index| Some(index) == leader);
     let clients = indexes.into_iter().map(|index| client.pin_replica(region, index));
     let clients = clients.collect::<Result<_, _>>()?;
     let mut source = Source::new(archive, clients, bytes_per_second, true)?;
 
+    let (head, encoded_head) = source.read_current_head().await?;
+    let last_height = head.height();
     source.verify_backup(archive).await?;
     while archive.get_next_height() <= last_height {
         archive.append(source.read_page(archive.get_next_height(), last_height).await?)?;

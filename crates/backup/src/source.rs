@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep, sleep_until};
-use zledger_client::api::{ProblemCode, TreeName};
+use zledger_client::api::{ProblemCode, Status, TreeName};
 use zledger_client::{Client, Error};
 use zledger_consensus::Entry;
 use zledger_replica::LogPage;
-use zledger_types::TreeHead;
 use zledger_types::encoding::Format;
+use zledger_types::{Head, TreeHead};
 
 use crate::Archive;
 use crate::archive::decode_head;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REMEDY: &str = "keep this backup, and start a new one in an empty directory";
 
 pub(crate) struct Source {
@@ -56,6 +57,31 @@ impl Source {
     pub async fn select_replica(&mut self, client: Client) -> Result<()> {
         (self.clients, self.is_region_checked) = ([client].into(), false);
         Ok(self.check_region().await?)
+    }
+
+    /// Waits for a certified head of every block that was committed before this call. Returns it
+    /// with its encoding in Base64.
+    pub async fn read_current_head(&mut self) -> Result<(Head, String)> {
+        // The first read is linearizable, so the same replica's height then covers those blocks.
+        let read_head = async |source: &Self| {
+            let head = source.clients[0].get_certified_head(&source.region).await?.head;
+            Ok((head, source.clients[0].get_status(&source.region).await?.height))
+        };
+        let (mut encoded, height) = self.send_request(read_head).await?;
+        let deadline = Instant::now() + self.clients[0].get_timeout();
+        loop {
+            let head = decode_head(&encoded)?.head;
+            if head.height() >= height {
+                return Ok((head, encoded));
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the region has committed height {height}, but certifies no head above height {}",
+                head.height()
+            );
+            sleep(HEAD_POLL_INTERVAL).await;
+            (encoded, _) = self.send_request(read_head).await?;
+        }
     }
 
     /// Fails unless the region's chain has every block of `archive`, which are then committed. It
@@ -184,10 +210,8 @@ impl Source {
 
     /// A page names no region, so its replica is asked for that first.
     async fn check_region(&mut self) -> Result<(), Error> {
-        if !self.is_region_checked
-            && *self.clients[0].get_status(&self.region).await?.region != *self.region
-        {
-            return Err(Error::InvalidReply(describe_wrong_url(&self.region)));
+        if !self.is_region_checked {
+            read_status(&self.clients[0], &self.region).await?;
         }
         self.is_region_checked = true;
         Ok(())
@@ -205,6 +229,15 @@ pub(crate) fn check_continuation(expected: &Entry, actual: Option<&Entry>) -> Re
     Ok(())
 }
 
-pub(crate) fn describe_wrong_url(region: &str) -> String {
-    format!("a URL of region {region} in the cluster file leads to another region")
+/// Fails unless the replica that answers is of `region`.
+pub(crate) async fn read_status(client: &Client, region: &str) -> Result<Status, Error> {
+    // A pinned client does not compare the region itself.
+    let cause = match client.get_status(region).await {
+        Ok(status) if status.region != region => format!("the reply has region {}", status.region),
+        Err(Error::InvalidReply(cause)) => cause,
+        result => return result,
+    };
+    Err(Error::InvalidReply(format!(
+        "{cause}; check whether a URL of {region} in the cluster file leads to another region"
+    )))
 }

@@ -26,7 +26,9 @@ fn execute_history(round_count: u8, delay_ms: u64) -> Vec<Chain> {
 /// that have declared it lost and serve `peer_chains`.
 fn request_from_backup(checkpoint_count: u8, peer_chains: &[Chain]) -> anyhow::Result<()> {
     // A backup ends at the last certified head, which precedes the checkpoint of its round.
-    let chains = execute_history(checkpoint_count + 1, 0);
+    let mut chains = execute_history(checkpoint_count + 1, 0);
+    let height = chains[0].head.as_ref().unwrap().head.height();
+    chains[0].blocks.truncate(height as usize);
     let (genesis, servers) = (chains[0].genesis.clone(), Servers::start(chains));
     let (client, directory) = (servers.create_client_as("operator"), servers.get_path("backup"));
     let mut archive = Archive::open_for_append(&directory, &genesis, "sg").unwrap();

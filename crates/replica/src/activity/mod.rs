@@ -49,7 +49,7 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{AccountId, BankId, Hash, MAX_REGION_COUNT};
 
 use self::flows::FlowIndex;
-pub(crate) use self::flows::{FlowReader, FlowVerifier};
+pub(crate) use self::flows::{FlowReader, FlowVerifier, list_batch_seconds};
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
 use self::node::Level;

@@ -11,6 +11,7 @@ use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Hash, HoldBatch, OutcomeBatch, RebuildStep, Stream};
 
+use super::outcomes::is_same_ending;
 use super::{BlockBuilder, EvidenceCollector, require, require_agreement};
 use crate::log_proof::{EpochEvidence, LogEnd};
 
@@ -119,7 +120,7 @@ pub(super) fn compare_outcomes(
         let decisions = OutcomeBatch::decode(&bytes)?;
         let differs = |&sequence: &u64| {
             let expected = evidence.find_applied_outcome(sequence);
-            expected.is_some_and(|it| it != decisions.find_refusal(sequence))
+            expected.is_some_and(|it| !is_same_ending(it, decisions.find_refusal(sequence)))
         };
         let mut sequences = decisions.first_sequence.max(start)..decisions.get_end().min(end);
         if let Some(sequence) = sequences.find(differs) {

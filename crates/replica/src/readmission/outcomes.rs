@@ -100,6 +100,12 @@ fn find_certified_end(evidence: &EvidenceCollector, head: &Head) -> Option<u64> 
     has_tallies.then_some(side.decided_count)
 }
 
+/// Returns whether a source's `ending` of a hold agrees with its destination's `decision`. A verdict
+/// or a final head refunds as [`Reason::ChannelStopped`], whatever the destination's reason was.
+pub(super) fn is_same_ending(ending: Option<Reason>, decision: Option<Reason>) -> bool {
+    ending == decision || (ending == Some(Reason::ChannelStopped) && decision.is_some())
+}
+
 /// The outcomes that verified receipts of lost blocks state or imply.
 pub(super) struct ReceiptOutcomes<'a> {
     /// By source and sequence number.
@@ -137,7 +143,8 @@ impl<'a> ReceiptOutcomes<'a> {
         let mut outcomes =
             [known, decision.map(|decision| decision.1), implied].into_iter().flatten();
         let outcome = outcomes.next();
-        let is_consistent = outcomes.all(|other| Some(other) == outcome)
+        let is_consistent = outcomes
+            .all(|other| outcome.is_some_and(|it| is_same_ending(it, other)))
             && decision.is_none_or(|decision| decision.0 == transfer);
         require(is_consistent, || {
             let id = transfer.id;

@@ -382,10 +382,9 @@ fn undecided_hold_before_the_last_signing_point_of_the_backup_stays_held() {
     assert_eq!(fixture.readmit_with_hold(true), ((900, 100), None));
 }
 
-/// `fra` refunds by its operator's verdict a hold that the backup has credited.
-#[test]
-fn backup_whose_decision_contradicts_a_final_outcome_is_refused() {
-    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+/// Plans a rebuild from a backup that has decided `payment`, which `fra` has refunded by a verdict.
+fn plan_after_refund_verdict(payment: &Transfer) -> io::Result<()> {
+    let mut fixture = Fixture::new(&[payment]);
     let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
     let (ending, justification) = (HoldEnding::Refund, "test".into());
     let verdict = ChannelVerdict { destination: SG, ending, exceptions: Vec::new(), justification };
@@ -400,8 +399,19 @@ fn backup_whose_decision_contradicts_a_final_outcome_is_refused() {
     peer.traffic.final_outcomes.push(outcomes);
 
     let mut backup = std::mem::replace(&mut fixture.lost, Chain::new(&fixture.genesis, SG));
-    let error = fixture.plan_rebuild(&mut backup, None).map(drop).unwrap_err().to_string();
+    fixture.plan_rebuild(&mut backup, None).map(drop)
+}
+
+#[test]
+fn backup_whose_decision_contradicts_a_final_outcome_is_refused() {
+    let error = plan_after_refund_verdict(&create_payment(7, 1, 1)).unwrap_err().to_string();
     assert!(error.contains("disagree on the outcome of its hold 0"), "{error}");
+}
+
+/// Bank 3 has no account.
+#[test]
+fn backup_that_has_refused_a_hold_agrees_with_its_refund_by_a_verdict() {
+    plan_after_refund_verdict(&create_payment(7, 1, 3)).unwrap();
 }
 
 /// The new epoch would send that set to its region, whose gateway may not know it yet.

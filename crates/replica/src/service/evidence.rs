@@ -16,6 +16,7 @@ use zledger_types::{
 
 use super::Service;
 use crate::Ports;
+use crate::activity::list_batch_seconds;
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
 use crate::history::{ExecutedBlock, History};
@@ -185,7 +186,11 @@ fn read_outcomes(
         .map(EvidencePage::Outcomes)
 }
 
-fn read_traffic(history: &History, region: RegionId, last_height: u64) -> io::Result<EvidencePage> {
+pub(crate) fn read_traffic(
+    history: &History,
+    region: RegionId,
+    last_height: u64,
+) -> io::Result<EvidencePage> {
     let mut traffic = ChannelTraffic { first_height: last_height + 1, ..Default::default() };
     let (mut blocks, mut weight) = (Vec::new(), 0);
     while traffic.first_height > 1 && weight < MAX_PAGE_WEIGHT {
@@ -197,6 +202,13 @@ fn read_traffic(history: &History, region: RegionId, last_height: u64) -> io::Re
         blocks.push(block);
     }
     blocks.iter().rev().for_each(|block| add_block(&mut traffic, block, region));
+    // Both regions count a hold from before version 3 at the time of its channel batch.
+    let seconds = list_batch_seconds(history, region, traffic.first_height..=last_height)?;
+    for (hold, time_ms) in &mut traffic.sent_holds {
+        if let Some(second) = seconds.get(&hold.sequence).filter(|&&it| it != *time_ms / 1000) {
+            *time_ms = second * 1000;
+        }
+    }
     Ok(EvidencePage::Blocks(traffic))
 }
 

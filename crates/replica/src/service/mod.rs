@@ -10,7 +10,7 @@ mod audit;
 mod backup;
 mod cancellations;
 mod epoch;
-mod evidence;
+pub(crate) mod evidence;
 mod limits;
 mod log_tail;
 mod members;

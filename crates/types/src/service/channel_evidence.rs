@@ -66,7 +66,7 @@ pub struct ChannelStatement {
 pub struct ChannelTraffic {
     /// The height of the first block.
     pub first_height: u64,
-    /// The holds for the lost region, each with the Unix time of its block.
+    /// The holds for the lost region, each with the Unix time that its channel batch records.
     pub sent_holds: Vec<(NumberedHold, u64)>,
     /// Its hold batches that were applied.
     pub received_holds: Vec<HoldBatch>,

@@ -229,3 +229,13 @@ async fn old_hosts_that_start_after_an_approval_refuse_writes() {
     assert_balances(&cluster, [95, 100, 105, 100]).await;
     assert_audit_passes(&cluster).await;
 }
+
+#[tokio::test]
+async fn backup_has_every_block_that_was_acknowledged_before_it_started() {
+    let cluster = start_cluster(&["sg", "fra"]).await;
+    for number in 3..13 {
+        cluster.open_account(&format!("sg:1:{number}"), 0).await;
+        cluster.run_json("backup create backup --region sg --timeout 90").await;
+        assert_eq!(cluster.run_json(VERIFY).await["account_count"], number);
+    }
+}

@@ -100,6 +100,11 @@ impl ItemReader {
         gaps.iter().cloned().chain(std::iter::once(*end_sequence..u64::MAX))
     }
 
+    /// Returns whether channel batches record the time of each hold from here on.
+    pub fn has_exact_times(&self) -> bool {
+        self.version >= ProtocolVersion::V3
+    }
+
     /// Calls `visit` with each item of `block`, which must be the next one.
     pub fn visit_items(
         &mut self,
@@ -168,7 +173,7 @@ impl ItemReader {
 
     /// Returns the second that its channel batch records for the hold `item`.
     fn add_hold(&mut self, item: &Item, block_second: u64) -> u64 {
-        if self.version >= ProtocolVersion::V3 {
+        if self.has_exact_times() {
             return block_second;
         }
         let open = &mut self.channels[item.peer.index()];

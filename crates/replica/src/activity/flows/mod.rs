@@ -15,14 +15,17 @@ mod table;
 mod tests;
 mod verifier;
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zledger_storage::{Disk, RecordFile};
-use zledger_types::Hash;
 use zledger_types::encoding::Format;
+use zledger_types::{Hash, RegionId};
 
+use self::items::ItemKind;
 pub(crate) use self::report::FlowReader;
 use self::table::Table;
 pub(crate) use self::verifier::FlowVerifier;
@@ -38,6 +41,32 @@ const LENGTH_NAME: &str = "derived-activity-flows.length";
 /// second bounds the tables to about half a byte per event, however many banks there are.
 const MIN_TABLE_WEIGHT: usize = if cfg!(test) { 1 << 8 } else { 1 << 16 };
 const ROW_WEIGHT: usize = if cfg!(test) { 1 } else { 32 };
+
+/// Returns, by sequence number, the Unix second that a channel batch of version 1 or 2 records for
+/// each hold for `peer` in the blocks at `heights`. Later holds may be absent.
+pub(crate) fn list_batch_seconds(
+    history: &History,
+    peer: RegionId,
+    heights: RangeInclusive<u64>,
+) -> io::Result<BTreeMap<u64, u64>> {
+    let tables = &history.files.activity.flows.tables;
+    let is_above = |index| Ok(read_table_before(tables, index + 1)?.height >= *heights.start());
+    let Table { mut reader, height, .. } =
+        read_table_before(tables, find_first(0..tables.len(), is_above)?)?;
+    let (mut seconds, mut blocks) =
+        (BTreeMap::new(), history.scan_blocks(height + 1..=*heights.end()));
+    while !reader.has_exact_times()
+        && let Some(block) = blocks.next().transpose()?
+    {
+        reader.visit_items(history, &block, |item| {
+            if (item.kind, item.peer) == (ItemKind::Hold, peer) && heights.contains(&block.height())
+            {
+                seconds.insert(item.sequence, item.second);
+            }
+        });
+    }
+    Ok(seconds)
+}
 
 pub(super) struct FlowIndex {
     disk: Arc<dyn Disk>,

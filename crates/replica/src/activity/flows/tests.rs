@@ -8,12 +8,13 @@ use rand::{RngExt, SeedableRng};
 use zledger_state::{Ledger, Outbox};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
 use zledger_types::encoding::Format;
-use zledger_types::service::{BankPair, FlowReport, HoldPeriod, PairFlows};
+use zledger_types::service::{BankPair, EvidencePage, FlowReport, HoldPeriod, PairFlows};
 use zledger_types::*;
 
 use super::{FlowIndex, FlowReader};
 use crate::activity::ActivityMaintainer;
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
+use crate::service::evidence::read_traffic;
 
 const REGIONS: [RegionId; 2] = [RegionId(0), RegionId(1)];
 const CURRENCIES: [&str; 2] = ["EUR", "USD"];
@@ -250,6 +251,17 @@ impl Model {
         rows
     }
 
+    /// A rebuild of the destination delivers each hold with the time in this evidence.
+    fn check_evidence_times(&self) {
+        for height in (1..=self.source.ledger.height()).step_by(400) {
+            let page = read_traffic(&self.source.history, REGIONS[1], height).unwrap();
+            let EvidencePage::Blocks(traffic) = page else { panic!("{page:?}") };
+            for (hold, time_ms) in traffic.sent_holds {
+                assert_eq!(time_ms / 1000, self.holds[hold.sequence as usize].second, "{hold:?}");
+            }
+        }
+    }
+
     /// Returns whether both sides are final for a random period.
     fn check_period(&mut self) -> bool {
         let mut seconds = [(); 2].map(|()| self.rng.random_range(0..self.time.unix_ms / 900 + 2));
@@ -321,6 +333,7 @@ fn both_sides_report_any_period_exactly() {
             maintainer.run_step(&model.source.history, false).unwrap();
             final_count += (0..3).filter(|_| model.check_period()).count();
         }
+        model.check_evidence_times();
         assert!(model.holds.iter().filter(|hold| hold.is_cancelled).count() > 300);
         assert!((50..300).contains(&final_count), "{final_count} of 360 periods were final");
     }
