@@ -82,6 +82,10 @@ pub struct ReadmissionRecord {
     /// The id of the credential that recorded it. A request that the region has adopted from a
     /// majority of the others has none, and an empty `attestation`.
     pub operator: Option<String>,
+    /// Whether it is an approval that counts once with those of its credential in other regions, as
+    /// each does from protocol version 5 on, except in a rebuild.
+    #[serde(default)]
+    pub is_exclusive: bool,
     /// The block that recorded it.
     pub height: u64,
     /// The block that completed the rebuild. An approval has none.

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use zledger_client::api::{ProblemCode, ReadmissionRecord};
 use zledger_client::{Client, ClientConfig};
 use zledger_types::{Genesis, Principal, RegionId};
 
-use crate::incident::list_epoch_records;
+use crate::incident::{lacks_distinct_approvers, list_epoch_records};
 use crate::readable::get_region_name;
 use crate::remote::Remote;
 use crate::{Failure, Finding, FindingKind, Incident, SignedCommitment};
@@ -96,7 +97,35 @@ impl Cluster {
             async |region| self.get_optional_region(region).read_certified_head().await.ok();
         let heads = join_all(self.genesis.region_ids().map(read_head)).await;
         let records = heads.iter().flatten().flat_map(|head| list_epoch_records(&head.head));
-        Incident::list_approved(&self.genesis, records)
+        let mut incidents = Incident::list_approved(&self.genesis, records);
+        if !incidents.is_empty() && self.genesis.regions().len() > 2 {
+            let reads =
+                heads.iter().flatten().map(|it| self.read_readmission_records(it.head.region));
+            let Some(records) = Option::<Vec<_>>::from_iter(join_all(reads).await) else {
+                return Vec::new();
+            };
+            incidents.retain(|incident| {
+                let approvals = records.iter().flatten().filter(|record| {
+                    let request = &record.request;
+                    (request.region.as_str(), request.epoch) == (&incident.region, incident.epoch)
+                        && record.operator.is_some()
+                        && record.start_height.is_none()
+                });
+                let approvals =
+                    approvals.map(|it| it.operator.as_ref().filter(|_| it.is_exclusive));
+                !lacks_distinct_approvers(&self.genesis, &Vec::from_iter(approvals))
+            });
+        }
+        incidents
+    }
+
+    /// A head does not name the credentials of its approvals. Returns no record if this credential
+    /// may not read them, and `None` if the region does not answer.
+    async fn read_readmission_records(&self, region: RegionId) -> Option<Vec<ReadmissionRecord>> {
+        match self.client.get_readmissions(get_region_name(&self.genesis, region)).await {
+            Err(error) if error.has_code(ProblemCode::Forbidden) => Some(Vec::new()),
+            result => result.ok().map(|it| it.records),
+        }
     }
 
     fn get_optional_region(&self, region: RegionId) -> Remote {

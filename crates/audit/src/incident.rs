@@ -1,5 +1,6 @@
 //! Readmissions: losses of history that the other regions have approved, and so are no findings.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,17 @@ impl fmt::Display for Incident {
              its epoch {epoch}"
         )
     }
+}
+
+/// Returns whether the approvals of an epoch are a majority only by counting a credential twice.
+/// Each of `approvals` is one region's, with its credential if that counts once.
+pub(crate) fn lacks_distinct_approvers<Id: Ord>(
+    genesis: &Genesis,
+    approvals: &[Option<Id>],
+) -> bool {
+    let distinct_count = BTreeSet::from_iter(approvals.iter().flatten()).len()
+        + approvals.iter().filter(|it| it.is_none()).count();
+    distinct_count < approvals.len() && 2 * distinct_count < genesis.regions().len()
 }
 
 /// Pairs the region of `head` with each epoch that it has started or approved.

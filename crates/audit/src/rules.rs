@@ -31,7 +31,7 @@ pub use self::readmissions::{
     find_epoch, find_verdict, is_released_by, record_late_ending, reopen_channel,
     summarize_readmissions,
 };
-pub(crate) use self::senders::find_forged_command;
+pub(crate) use self::senders::{find_exclusive_approver, find_forged_command};
 
 /// The most credentials, revocations, bank identifiers or settlement accounts of one region.
 const MAX_TABLE_SIZE: usize = 65_536;

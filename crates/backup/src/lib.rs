@@ -6,6 +6,7 @@
 //! A restored replica is *behind*, and catches up before it votes. If its region has nobody to catch
 //! up from, [`run_recovery`] starts a new epoch from the newest log, restored or not.
 
+pub mod approvers;
 mod archive;
 mod check;
 mod copy;

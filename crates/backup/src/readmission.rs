@@ -272,6 +272,8 @@ pub async fn prepare_readmission(
             receipt.header.region == archive.region && receipt.header.height > document.base_height
         });
     sources.wait_until_recorded(&document).await?;
+    let names = Vec::from_iter(sources.list_names());
+    crate::approvers::check_approvers(client, &names, genesis.regions().len(), &document).await?;
     let check = CheckOptions { operator, skipped_regions };
     let (mut clearance, mut backup) =
         compare_with_regions(archive, genesis, client, replica_urls, &check, report_progress)

@@ -96,6 +96,17 @@ impl Options {
         Ok(Session { client, config, cluster, credential_name })
     }
 
+    /// Uses the credential `operator-REGION` if it has a key, unless `--credential` is given.
+    fn open_operator_session(&self, region: &str) -> Result<Session> {
+        let name = zledger_config::layout::format_operator_name(region);
+        let credential = self.load_cluster_file()?.find_credential(&name);
+        self.open_session(if credential.is_some_and(|it| it.key.exists()) {
+            &name
+        } else {
+            "operator"
+        })
+    }
+
     /// Uses the credential of the bank that owns `account` unless `--credential` is given.
     fn open_owner_session(&self, account: &AccountId) -> Result<Session> {
         let bank = account.split(':').nth(1);

@@ -37,6 +37,11 @@ pub fn get_client_credential(root: &Path, name: &str) -> Credential {
     }
 }
 
+/// Returns the name of the credential that approves a readmission in `region_name`.
+pub fn format_operator_name(region_name: &str) -> String {
+    format!("operator-{region_name}")
+}
+
 /// Returns the name of the directories that belong to replica `index` of `region_name`.
 pub fn format_replica_name(region_name: &str, index: u8) -> String {
     format!("{region_name}-{index}")

@@ -12,8 +12,8 @@ use crate::files::write_json;
 use crate::identity::{get_credential_name, read_client_identity};
 use crate::keys::{generate_signing_key, save_signing_key};
 use crate::layout::{
-    CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, get_authority, get_client_credential,
-    get_replica_directory,
+    CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, format_operator_name, get_authority,
+    get_client_credential, get_replica_directory,
 };
 use crate::request::SigningRequest;
 
@@ -76,8 +76,14 @@ impl NewLedger {
         let authority = CertificateAuthority::create(&get_authority(root))?;
         let mut credentials = Vec::new();
         if self.keys.iter().flatten().all(|keys| matches!(keys, ReplicaKeys::Generated(_))) {
-            for principal in list_principals(self.regions.iter().flat_map(|region| &region.banks)) {
-                let output = get_client_credential(root, &get_credential_name(principal));
+            let principals = list_principals(self.regions.iter().flat_map(|region| &region.banks));
+            // From three regions on, a readmission needs the approvals of several credentials.
+            let operators = (self.regions.iter().filter(|_| self.regions.len() > 2))
+                .map(|region| (Principal::Operator, format_operator_name(&region.name)));
+            for (principal, name) in
+                principals.map(|it| (it, get_credential_name(it))).chain(operators)
+            {
+                let output = get_client_credential(root, &name);
                 authority.issue_client(principal, &output)?;
                 credentials.push(read_client_identity(&output.certificate)?.into());
             }

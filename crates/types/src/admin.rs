@@ -275,6 +275,9 @@ pub struct Administration {
     /// The dual control of issuances and redemptions. They change it without `changed_height`.
     #[serde(skip)]
     pub approvals: Approvals,
+    /// The block that activated version 5, or 0. Use [`Self::is_approval_exclusive`].
+    #[serde(skip)]
+    pub version_5_height: u64,
 }
 
 impl Administration {
@@ -291,6 +294,16 @@ impl Administration {
     /// for which the replica's configuration turns it off.
     pub fn is_detour_allowed(&self, peer: RegionId, disabled_detours: &BTreeSet<RegionId>) -> bool {
         self.detours.get(&peer).copied().unwrap_or_else(|| !disabled_detours.contains(&peer))
+    }
+
+    /// Returns whether `record` is an approval that counts once with those of its credential in other
+    /// regions. Release 0.4 let one credential approve in all, and a rebuild only repeats approvals.
+    pub fn is_approval_exclusive(&self, record: &crate::ReadmissionRecord) -> bool {
+        self.protocol_version >= ProtocolVersion::V5
+            && record.height >= self.version_5_height
+            && record.start_height == 0
+            && !record.is_adopted()
+            && !self.readmissions.is_lost_height(record.height)
     }
 
     /// Returns the bank directory.

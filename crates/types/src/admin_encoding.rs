@@ -60,7 +60,7 @@ impl Serialize for Administration {
                 approvals,
             );
             if self.protocol_version >= ProtocolVersion::V5 {
-                return (VERSION_5_MARKER, fields, ()).serialize(serializer);
+                return (VERSION_5_MARKER, fields, (self.version_5_height,)).serialize(serializer);
             }
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
@@ -118,8 +118,8 @@ impl<'de> Visitor<'de> for LayoutVisitor {
             if changed_height == VERSION_4_MARKER {
                 return Ok(administration);
             }
-            let () = parts.next_element()?.ok_or_else(|| create_error(2))?;
-            return Ok(administration);
+            let (version_5_height,) = parts.next_element()?.ok_or_else(|| create_error(2))?;
+            return Ok(Administration { version_5_height, ..administration });
         }
         if changed_height == VERSION_2_MARKER {
             let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;

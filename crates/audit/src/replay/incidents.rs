@@ -1,15 +1,15 @@
 //! Checks that each readmission was approved, and summarizes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use zledger_types::{EpochStart, LostWrite};
 
 use super::cross_checks::CrossChecks;
 use crate::finding::merge_finding;
-use crate::incident::list_unapproved_epochs;
+use crate::incident::{lacks_distinct_approvers, list_unapproved_epochs};
 use crate::readable::get_region_name;
-use crate::rules::get_epoch_start;
+use crate::rules::{find_exclusive_approver, get_epoch_start};
 use crate::{Finding, FindingKind, Incident};
 
 /// A readmission that the replay has verified.
@@ -20,6 +20,8 @@ pub struct IncidentReport {
     pub incident: Incident,
     /// The regions whose chains have an operator's approval.
     pub approved_by: Vec<String>,
+    /// The number of credentials that gave those approvals. Release 0.4 let one give several.
+    pub approver_count: usize,
     /// The regions that have recorded it on the proof of a majority's approval.
     pub adopted_by: Vec<String>,
     /// The statement of the region's operators that every old replica had stopped.
@@ -57,22 +59,33 @@ impl CrossChecks<'_> {
         });
         let reports = own.map(|((_, start), record)| {
             let approval = EpochStart { start_height: 0, ..*start };
-            let list_recorders = |is_adopted: bool| {
-                let recorders =
-                    starts.iter().zip(&records).filter(|((region, epoch_start), record)| {
-                        *epoch_start == approval
-                            && *region != start.region
-                            && record.is_adopted() == is_adopted
-                    });
-                recorders
-                    .map(|(recorder, _)| get_region_name(self.genesis, recorder.0).into())
-                    .collect()
+            let list_records = |is_adopted: bool| {
+                let records = starts.iter().zip(&records).filter(move |((region, other), record)| {
+                    *other == approval && *region != start.region && record.is_adopted() == is_adopted
+                });
+                records.map(|((region, _), record)| (*region, *record))
             };
+            let list_recorders = |is_adopted| {
+                list_records(is_adopted).map(|it| get_region_name(self.genesis, it.0).into()).collect()
+            };
+            let approvers = list_records(false).map(|(region, record)| {
+                find_exclusive_approver(&self.get_replay(region).state.machine.administration, record)
+            });
+            if lacks_distinct_approvers(self.genesis, &Vec::from_iter(approvers)) {
+                let detail = format!(
+                    "its epoch {} has a majority only because one credential approved it in several \
+                     regions",
+                    start.epoch
+                );
+                let kind = FindingKind::RuleViolation;
+                merge_finding(findings, Finding::new(self.genesis, start.region, kind, detail));
+            }
             let machine = &self.get_replay(start.region).state.machine;
             let ranges = record.decisions.iter().map(|decision| &decision.sequences);
             IncidentReport {
                 incident: Incident::new(self.genesis, start),
                 approved_by: list_recorders(false),
+                approver_count: BTreeSet::from_iter(list_records(false).map(|it| it.1.operator)).len(),
                 adopted_by: list_recorders(true),
                 lost_writes: machine.lost_writes.get(&start.epoch).cloned(),
                 attestation: record.request.attestation.clone(),

@@ -98,6 +98,9 @@ impl BlockRules<'_> {
                 let previous = std::mem::replace(&mut settings.protocol_version, version);
                 settings.has_resumed_local_writes &=
                     previous >= ProtocolVersion::V4 || version < ProtocolVersion::V4;
+                if previous < ProtocolVersion::V5 && ProtocolVersion::V5 <= version {
+                    settings.version_5_height = height;
+                }
             }
             AdminAction::ResetTime => {
                 require_valid(settings.time_epoch < MAX_TIME_RESET_COUNT)?;

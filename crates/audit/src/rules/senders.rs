@@ -2,7 +2,7 @@
 
 use zledger_types::{
     AdminAction, Administration, Control, CredentialId, DebitScope, DirectoryChange, Event,
-    Outcome, Principal, ProtocolVersion, Reason, Request,
+    Outcome, Principal, ProtocolVersion, ReadmissionRecord, Reason, Request,
 };
 
 use super::require;
@@ -98,4 +98,17 @@ fn is_recovery_action(action: &AdminAction) -> bool {
         AdminAction::RevokeCredential(_) | AdminAction::ResumeLocalWrites => true,
         _ => false,
     }
+}
+
+/// Returns the credential of the approval `record`, if it counts once in all regions.
+pub fn find_exclusive_approver(
+    settings: &Administration,
+    record: &ReadmissionRecord,
+) -> Option<CredentialId> {
+    let is_rebuilt = (settings.readmissions.records.iter())
+        .any(|own| (own.height..own.start_height).contains(&record.height));
+    let is_exempt = settings.protocol_version < ProtocolVersion::V5
+        || record.height < settings.version_5_height
+        || is_rebuilt;
+    (!is_exempt).then_some(record.operator)
 }

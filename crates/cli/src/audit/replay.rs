@@ -148,6 +148,10 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             "incident: {}. It started at height {}, with {} indeterminate holds",
             incident.incident, incident.start_height, incident.indeterminate_count
         )?;
+        if incident.approver_count < incident.approved_by.len() {
+            let regions = incident.approved_by.join(", ");
+            writeln!(output, "  one credential gave several of the approvals of {regions}")?;
+        }
         match &incident.lost_writes {
             Some(writes) => zledger_types::LostWrite::format_summary(writes)
                 .iter()

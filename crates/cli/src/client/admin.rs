@@ -96,7 +96,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Threshold(command) => approvals::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
-            Command::Readmission(command) => readmission::run(connect()?, command).await,
+            Command::Readmission(command) => readmission::run(connect()?, &options, command).await,
             Command::Detour(arguments) => detour::run(connect()?, arguments).await,
             Command::RecoveryQuorum(command) => recovery_quorum::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,

@@ -1034,3 +1034,51 @@ fn command_that_no_recovery_sends_is_named_and_the_replay_continues() {
         assert!(!run.stdout.contains("unchecked"), "{run:?}");
     }
 }
+
+/// Returns a history whose last blocks readmit `sg` with no loss, on the approvals of `approvers`.
+fn replay_readmission(version: ProtocolVersion, approvers: [u8; 2]) -> Run {
+    let activate = |round, block: &mut Block| {
+        if round == 1 && !block.requests.is_empty() {
+            let (id, action) = (create_id(1, 99), AdminAction::ActivateProtocolVersion(version));
+            let command = AdminRequest { id, operator: Default::default(), action };
+            block.requests.insert(0, Request::Administer(command.into()));
+        }
+    };
+    let mut chains =
+        execute_edited_rounds(create_genesis(1), 2, |_, round, block| activate(round, block));
+    chains[0].blocks.pop();
+    let base = chains[0].build_tree(AuditTree::Blocks).head();
+    let request = ReadmissionRequest { region: SG, epoch: 1, base, attestation: "lost".into() };
+    export_and_replay(execute_edited_rounds(create_genesis(1), 2, |region, round, block| {
+        activate(round, block);
+        if round != 2 || block.is_signing_point {
+            return;
+        }
+        match region.index().checked_sub(1) {
+            None => {
+                let steps = [
+                    RebuildStep::Begin(request.clone(), Default::default()),
+                    RebuildStep::Complete(vec![0; 3]),
+                ];
+                block.commands.splice(..0, steps.map(|it| Command::Control(Control::Rebuild(it))));
+            }
+            Some(index) => {
+                let (id, operator) = (create_id(2, 99), CredentialId([approvers[index]; 32]));
+                let action = AdminAction::ApproveReadmission(request.clone());
+                block
+                    .requests
+                    .push(Request::Administer(AdminRequest { id, operator, action }.into()));
+            }
+        }
+    }))
+}
+
+#[test]
+fn readmission_that_one_credential_approved_is_a_finding_from_version_5_on() {
+    for (version, approvers) in [(ProtocolVersion::V5, [1, 2]), (ProtocolVersion::V4, [1, 1])] {
+        let report = replay_readmission(version, approvers).expect_success();
+        assert_eq!(report["incidents"][0]["approver_count"], approvers[1]);
+    }
+    let run = replay_readmission(ProtocolVersion::V5, [1, 1]);
+    run.expect_findings(&["sg"], "rule_violation", "one credential approved it");
+}

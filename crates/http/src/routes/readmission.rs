@@ -11,8 +11,8 @@ use utoipa::IntoParams;
 use zledger_api as api;
 use zledger_types::service::EvidenceQuery;
 use zledger_types::{
-    ChannelVerdict, HoldDecision, HoldVerdict, ReadmissionRecord, ReadmissionRequest, Shortfall,
-    encoding::Format,
+    Administration, ChannelVerdict, HoldDecision, HoldVerdict, ReadmissionRecord,
+    ReadmissionRequest, Shortfall, encoding::Format,
 };
 
 use super::{Caller, Shared};
@@ -92,7 +92,7 @@ pub(crate) async fn get_readmissions<B: Backend>(
         records: readmissions
             .records
             .iter()
-            .map(|record| render_record(renderer, record))
+            .map(|record| render_record(renderer, &settings.administration, record))
             .collect(),
         shortfalls: shortfalls.collect(),
         verdicts: Vec::from_iter(readmissions.verdicts.iter().map(|record| api::VerdictRecord {
@@ -123,7 +123,11 @@ pub(super) async fn check_verdict<B: Backend>(
     Err(Error::for_invalid_field("destination", destination, detail))
 }
 
-fn render_record(renderer: &Renderer, record: &ReadmissionRecord) -> api::ReadmissionRecord {
+fn render_record(
+    renderer: &Renderer,
+    administration: &Administration,
+    record: &ReadmissionRecord,
+) -> api::ReadmissionRecord {
     let ReadmissionRequest { region, epoch, base, ref attestation } = record.request;
     api::ReadmissionRecord {
         request: api::ReadmissionRequest {
@@ -134,6 +138,7 @@ fn render_record(renderer: &Renderer, record: &ReadmissionRecord) -> api::Readmi
             attestation: attestation.clone(),
         },
         operator: (!record.is_adopted()).then(|| record.operator.to_string()),
+        is_exclusive: administration.is_approval_exclusive(record),
         height: record.height,
         start_height: Some(record.start_height).filter(|&height| height > 0),
         decisions: record

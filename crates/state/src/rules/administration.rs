@@ -138,6 +138,9 @@ pub(crate) fn apply_command(
         }
         &AdminAction::ActivateProtocolVersion(version) => {
             next.protocol_version = version;
+            if current.protocol_version < ProtocolVersion::V5 && version >= ProtocolVersion::V5 {
+                next.version_5_height = context.height;
+            }
             if current.protocol_version < ProtocolVersion::V4 && version >= ProtocolVersion::V4 {
                 next.has_resumed_local_writes = false;
             }

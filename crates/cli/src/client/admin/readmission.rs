@@ -1,20 +1,23 @@
 //! `zledger admin approve-readmission`, `readmissions`, `clear-shortfalls`, `declare-loss` and
 //! `decide-holds`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, ValueEnum};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
+use zledger_backup::approvers::{read_approver, require_distinct_approvers};
 use zledger_client::Origin;
 use zledger_client::api::{
-    AdminAction, ChannelVerdict, HoldEnding, OutcomeStatus, ReadmissionRequest, Readmissions,
-    TransferKey,
+    AdminAction, AdminRequest, ChannelVerdict, HoldEnding, OutcomeStatus, ReadmissionRequest,
+    Readmissions, TransferKey,
 };
 
 use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_section, format_table, print_document};
+use crate::client::{Options, Session};
 
 /// A replica of the lost region that is silent for this long counts as stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,7 +25,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Subcommand)]
 pub enum Command {
     /// Approve a lost region's request in the other regions. Each then accepts nothing more from
-    /// that region's old chain, for good. Once a majority of them has approved, the rest adopt it
+    /// that region's old chain, for good. Once a majority of them has approved, the rest adopt it.
+    /// Each region needs a credential of its own, by default operator-REGION if that has a key
     ApproveReadmission {
         /// The file that `backup request-readmission` wrote
         file: PathBuf,
@@ -74,18 +78,22 @@ pub enum Ending {
     Release,
 }
 
-pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
+pub async fn run(
+    mut administrator: Administrator,
+    options: &Options,
+    command: Command,
+) -> Result<()> {
     match command {
         Command::ApproveReadmission { file } => {
             let request: ReadmissionRequest = zledger_config::read_json(&file)?;
-            let region = request.region.clone();
-            let action = AdminAction::ApproveReadmission(request);
-            apply_in_other_regions(administrator, region.as_str(), action).await
+            select_other_regions(&mut administrator, request.region.as_str()).await?;
+            send_approvals(&administrator, options, request).await
         }
         Command::DeclareLoss { lost_region, justification } => {
             let region = lost_region.as_str().into();
             let action = AdminAction::DeclareLoss { region, justification };
-            apply_in_other_regions(administrator, &lost_region, action).await
+            select_other_regions(&mut administrator, &lost_region).await?;
+            administrator.apply_action(action).await
         }
         Command::Readmissions => print_readmissions(&administrator).await,
         Command::ClearShortfalls { transfers, justification } => {
@@ -130,12 +138,38 @@ fn parse_key(text: &str) -> Result<TransferKey> {
     Ok(TransferKey { bank: bank.parse()?, id: id.parse()? })
 }
 
-/// Sends `action`, which cuts `lost_region` off, unless one of that region's replicas answers.
-async fn apply_in_other_regions(
-    mut administrator: Administrator,
-    lost_region: &str,
-    action: AdminAction,
+/// Approves `request` in each selected region with that region's credential, or in none.
+async fn send_approvals(
+    administrator: &Administrator,
+    options: &Options,
+    request: ReadmissionRequest,
 ) -> Result<()> {
+    // An unreachable region must not prevent an approval. `backup readmit` repeats the check.
+    let Session { client, cluster, .. } = &administrator.session;
+    let probe = client.with_timeout(PROBE_TIMEOUT);
+    let peers = cluster.regions.keys().map(String::as_str).filter(|it| request.region != *it);
+    let read_peer = async |peer| Some((peer, read_approver(&probe, peer, &request).await.ok()??));
+    let mut approvers =
+        BTreeMap::from_iter(join_all(peers.map(read_peer)).await.into_iter().flatten());
+    let mut clients = BTreeMap::new();
+    for region in administrator.regions.iter().map(String::as_str) {
+        let session = options.open_operator_session(region)?;
+        approvers.entry(region).or_insert(session.read_credential_id()?.to_string());
+        clients.insert(region, session.client);
+    }
+    require_distinct_approvers(client, &approvers).await.context("nothing was sent")?;
+    let action = AdminAction::ApproveReadmission(request);
+    administrator
+        .apply_command(async |region, id| {
+            clients[region]
+                .send_admin_command(region, &AdminRequest { id, action: action.clone() })
+                .await
+        })
+        .await
+}
+
+/// Deselects `lost_region` for a command that cuts it off. Fails if one of its replicas answers.
+async fn select_other_regions(administrator: &mut Administrator, lost_region: &str) -> Result<()> {
     let session = &administrator.session;
     let urls = (session.config.regions.get(lost_region))
         .with_context(|| format!("the cluster file lacks the region {lost_region:?}"))?;
@@ -154,8 +188,7 @@ async fn apply_in_other_regions(
         );
         Ok(())
     };
-    try_join_all((0..urls.len()).map(require_stopped)).await?;
-    administrator.apply_action(action).await
+    try_join_all((0..urls.len()).map(require_stopped)).await.map(drop)
 }
 
 async fn print_readmissions(administrator: &Administrator) -> Result<()> {

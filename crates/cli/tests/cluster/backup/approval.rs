@@ -218,3 +218,31 @@ async fn readmission_names_a_lost_threshold() {
     let lost_writes = cluster.run_json(READMIT).await["lost_writes"].to_string();
     assert!(lost_writes.contains("threshold is 0 in fra, and none"), "{lost_writes}");
 }
+
+#[tokio::test]
+async fn approvals_of_one_credential_count_once() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    back_up(&cluster).await;
+    lose_disks(&cluster).await;
+    let request = cluster.run_json(REQUEST).await;
+    assert_refusal(&cluster, &format!("{APPROVE} --credential operator"), "nothing was sent").await;
+    assert_eq!(cluster.run_json("admin readmissions").await["fra"]["records"], json!([]));
+
+    let path = cluster.get_directory().join("backup/readmission-request.json");
+    let action = AdminAction::ApproveReadmission(zledger_config::read_json(&path).unwrap());
+    let command = AdminRequest { id: Uuid::new_v4(), action };
+    for region in ["fra", "va"] {
+        let operator = cluster.get_client("operator");
+        assert_eq!(operator.send_admin_command(region, &command).await.unwrap().reason, None);
+    }
+    assert_refusal(&cluster, READMIT, "counts in only one region").await;
+
+    assert_eq!([&request["epoch"], &cluster.run_json(REQUEST).await["epoch"]], [1, 2]);
+    cluster.run_json(APPROVE).await;
+    cluster.run_json(READMIT).await;
+    restore_region(&cluster).await;
+    let incidents = cluster.run_json(&format!("{WATCH} state.json")).await["incidents"].take();
+    let epochs = Vec::from_iter(incidents.as_array().unwrap().iter().map(|it| &it["epoch"]));
+    assert_eq!(epochs, [2]);
+    assert_eq!(audit_ledger(&cluster).await["incidents"][0]["approver_count"], 2);
+}
