@@ -156,10 +156,10 @@ impl RegionClock {
     }
 
     /// Returns whether, without a reference, blocks would get the earlier time of a minority of the
-    /// regions. Either side may be wrong, and a region that has not answered can decide that. With one
-    /// peer, a wait could end only by a correction of the clocks, so the earlier time is used.
+    /// regions. Either side may be wrong, and a region that has not answered can decide that. Once all
+    /// have, a wait could end only by a correction of the clocks, so the earlier time is used.
     pub fn is_disputed(&self, now: Now) -> bool {
-        if self.peer_count < 2 || !self.is_contradicted(now) || self.read_reference(now).is_some() {
+        if !self.is_contradicted(now) || self.read_reference(now).is_some() {
             return false;
         }
         let Some(agreed) = self.read_clocks(now).1 else { return false };
@@ -167,7 +167,8 @@ impl RegionClock {
         let has_majority = |reading: Reading| {
             2 * regions.iter().filter(|it| it.is_near(reading)).count() > self.peer_count + 1
         };
-        regions.iter().any(|&it| agreed.is_ahead_of(it) && !has_majority(it))
+        self.regions.keys().filter(|&&it| it != RESTORED_SAMPLE_KEY).count() < self.peer_count
+            && regions.iter().any(|&it| agreed.is_ahead_of(it) && !has_majority(it))
     }
 
     /// Like [`Self::read_last_regions`], without the time that this region's own disks have.

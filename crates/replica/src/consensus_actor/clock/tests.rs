@@ -438,6 +438,10 @@ fn third_region_ends_a_dispute_for_either_side() {
         let error_ms = measure_error(&clock, elapsed_ms + 200, 0).1;
         assert!(error_ms.abs_diff(third_offset_ms) <= 1000, "{error_ms}");
     }
+    let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
+    sample_regions(&mut clock, elapsed_ms, &[-20_000, 20_000]);
+    sample_voters(&mut clock, elapsed_ms + 200, &[0; 3]);
+    assert!(!clock.is_disputed(create_now(elapsed_ms + 200, 0)), "no region is left to ask");
     let (clock, elapsed_ms) = reboot_beside_wrong_region(HOUR_MS);
     assert!(!clock.is_disputed(create_now(elapsed_ms, 0)), "its own time is the earlier one");
 }
