@@ -11,8 +11,8 @@ had no details. For a cross-region transfer, the replay of an edited export conv
 
 - The replay reports the digest form as a `hash_mismatch`, at any version. It goes on after a local transfer. After a cross-region one it
   stops in that region, because the hashes of its channel batches cover the open form.
-- From version 5 on, `backup verify`, a restore and a replica's execution take it for a rewritten block, and so does the scrub of a ledger
-  that began at version 5. A destination refuses such a hold, so that a faulty source cannot quarantine its replicas.
+- In a block from version 5 on, `backup verify`, a restore, and a replica's execution, reads and scrub take it for a rewrite.
+  A destination refuses such a hold, so that a faulty source cannot quarantine its replicas.
 
 Refusing it in the decoder was rejected: a ledger that release 0.4 restored from such a backup would never start again, and nothing can
 bring the text back. For the same reason a cancellation or an expiry may have the digest form, which only the replay reports.

@@ -94,7 +94,7 @@ pub(crate) fn execute_backup(
     for entries in archive.read_files() {
         for entry in entries? {
             let block = decode_block(&entry)?;
-            require_open_details(&block, entry.index, ledger.administration().protocol_version)?;
+            require_open_details(&block, entry.index, ledger.administration())?;
             let execution = ledger.execute(&block, &mut outbox)?;
             backup_heads.record_block(&ledger, &execution);
             let Execution { header_hash: hash, checkpoints, signing_point, .. } = execution;

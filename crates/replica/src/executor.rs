@@ -89,7 +89,7 @@ impl Executor {
         let has_stopped_writes = self.execute_implied_stop(entry)?;
         let block = decode_block(entry)?;
         let previous_settings = self.ledger.administration().clone();
-        require_open_details(&block, entry.index, previous_settings.protocol_version)?;
+        require_open_details(&block, entry.index, &previous_settings)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.context.executor.update(|status| status.executed_time_ms = header.time_ms);

@@ -346,7 +346,7 @@ fn verify_next_block(
     let header = match &stored {
         Some(stored) => {
             stored.get_tree()?;
-            require_open_details(&stored.block, index + 1, history.get_initial_version())?;
+            require_open_details(&stored.block, index + 1, &history.get_view().administration)?;
             stored.report_invalid_roots();
             stored.verify_time_and_seal(chain.time_ms)?;
             stored.record.header

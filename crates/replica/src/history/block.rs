@@ -12,8 +12,8 @@ use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
 use zledger_types::{
-    Block, BlockHeader, Command, Event, Hash, PackedHolds, ProtocolVersion, QuarantineKind,
-    Receipt, ReplicaSignature, Request, Signer, Transfer, compute_event_leaves,
+    Administration, Block, BlockHeader, Command, Event, Hash, PackedHolds, ProtocolVersion,
+    QuarantineKind, Receipt, ReplicaSignature, Request, Signer, Transfer, compute_event_leaves,
 };
 
 use super::event_path;
@@ -52,14 +52,14 @@ pub fn decode_block(entry: &Entry) -> io::Result<Block> {
 }
 
 /// Fails if a new transfer in the block at `height` has only the digest of its details, which leaves
-/// every hash unchanged. `version` is active before the block. Release 0.4 executed such blocks, and
-/// the auditor's replay reports them.
+/// every hash unchanged. `settings` are those before the block, or later ones. Release 0.4 executed
+/// such blocks, so before version 5 only the auditor's replay reports them.
 pub fn require_open_details(
     block: &Block,
     height: u64,
-    version: ProtocolVersion,
+    settings: &Administration,
 ) -> io::Result<()> {
-    if version < ProtocolVersion::V5 {
+    if settings.protocol_version < ProtocolVersion::V5 || height <= settings.version_5_height {
         return Ok(());
     }
     let requested = block.requests.iter().filter_map(|request| match request {

@@ -283,9 +283,20 @@ impl History {
     }
 
     fn decode_stored_block(&self, entry: &Entry, record: &[u8]) -> io::Result<Arc<ExecutedBlock>> {
-        let block = Arc::new(ExecutedBlock::decode(entry, record)?);
+        let block = self.decode_executed_block(entry, record)?;
         self.verify_headers(std::slice::from_ref(&block))?;
         Ok(block)
+    }
+
+    /// Makes the checks that no hash covers.
+    fn decode_executed_block(
+        &self,
+        entry: &Entry,
+        record: &[u8],
+    ) -> io::Result<Arc<ExecutedBlock>> {
+        let executed = ExecutedBlock::decode(entry, record)?;
+        require_open_details(&executed.block, entry.index, &self.get_view().administration)?;
+        Ok(Arc::new(executed))
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

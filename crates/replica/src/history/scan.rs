@@ -84,8 +84,7 @@ impl History {
         let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
-        let blocks =
-            pairs.clone().map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
+        let blocks = pairs.clone().map(|(entry, record)| self.decode_executed_block(entry, record));
         let blocks = blocks.collect::<io::Result<Vec<_>>>()?;
         self.verify_headers(&blocks)?;
         for (block, (entry, record)) in blocks.iter().zip(pairs) {

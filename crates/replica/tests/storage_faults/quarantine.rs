@@ -3,7 +3,8 @@
 use zledger_replica::DiskOrigin;
 use zledger_storage::Disk;
 use zledger_types::{
-    AuditTree, BankId, ProtocolVersion, QuarantineKind, Request, TransferDetails, TransferId,
+    AdminAction, AuditTree, BankId, ProtocolVersion, QuarantineKind, Request, TransferDetails,
+    TransferId,
 };
 
 use crate::corruption::{remove_files, rewrite_first_transfer, rewrite_log};
@@ -146,23 +147,44 @@ fn details_that_were_replaced_by_their_digest_are_a_rewrite_from_version_5_on() 
     let (salt, text) = ([9; 16], "Debtor Ltd 4711");
     let open = [&[6][..], &salt, &[15], text.as_bytes()].concat();
     let digest = zledger_merkle::hash_leaf(&[&salt[..], text.as_bytes()].concat());
-    for (version, has_snapshot) in
-        [(ProtocolVersion::V4, false), (ProtocolVersion::V5, false), (ProtocolVersion::V5, true)]
-    {
-        let mut region = Region::create_at_version(3, 4, version);
+    let cases = ["execution", "scrub", "read"].map(|detector| (ProtocolVersion::V5, detector));
+    for (version, detector) in [(ProtocolVersion::V4, "execution")].into_iter().chain(cases) {
+        let mut region = Region::create_at_version(3, 4, ProtocolVersion::V4);
+        let activate = |region: &mut Region, number, version| {
+            let command = crate::members::build_command(
+                number,
+                AdminAction::ActivateProtocolVersion(version),
+            );
+            let leader = region.wait_for_leader();
+            region.submit(leader, command).unwrap();
+        };
+        activate(&mut region, 98, version);
         let Request::Transfer(transfer) = build_transfer(9999, get_account(0, 2)) else { panic!() };
         let transfer = transfer.with_details(TransferDetails::Open { salt, text: text.into() });
         region.submit(0, vec![Request::Transfer(transfer)]).unwrap();
+        activate(&mut region, 99, ProtocolVersion::V5);
         region.send_transfers(300);
         region.kill(0);
         rewrite_log(&region.machines[0].disk, &open, &[&[7][..], &digest.0].concat());
-        if !has_snapshot {
+        region.machines[0].is_maintenance_stalled = detector != "scrub";
+        if detector == "execution" {
             remove_files(&region.machines[0].disk, "snapshot");
         }
         region.start(0);
         region.run_for(6000);
+        if detector == "read" {
+            let service = region.get_service(0);
+            let lookup =
+                service.read_transfers(BankId(1), vec![TransferId(9999_u128.to_le_bytes())]);
+            assert!(region.run_to_completion(lookup).is_err());
+            region.run_for(100);
+        }
         let cause = region.get_status(0).storage.quarantine.map(|it| it.cause);
         let is_reported = cause.as_ref().map(|it| it.contains("replaced by their digest"));
-        assert_eq!(is_reported, (version == ProtocolVersion::V5).then_some(true), "{cause:?}");
+        assert_eq!(
+            is_reported,
+            (version == ProtocolVersion::V5).then_some(true),
+            "{detector}: {cause:?}"
+        );
     }
 }
