@@ -1037,20 +1037,13 @@ fn command_that_no_recovery_sends_is_named_and_the_replay_continues() {
 
 /// Returns a history whose last blocks readmit `sg` with no loss, on the approvals of `approvers`.
 fn replay_readmission(version: ProtocolVersion, approvers: [u8; 2]) -> Run {
-    let activate = |round, block: &mut Block| {
-        if round == 1 && !block.requests.is_empty() {
-            let (id, action) = (create_id(1, 99), AdminAction::ActivateProtocolVersion(version));
-            let command = AdminRequest { id, operator: Default::default(), action };
-            block.requests.insert(0, Request::Administer(command.into()));
-        }
-    };
-    let mut chains =
-        execute_edited_rounds(create_genesis(1), 2, |_, round, block| activate(round, block));
+    let regions = create_genesis(1).regions().to_vec();
+    let genesis = Arc::new(Genesis::with_protocol_version(regions, version).unwrap());
+    let mut chains = execute_edited_rounds(genesis.clone(), 2, |_, _, _| {});
     chains[0].blocks.pop();
     let base = chains[0].build_tree(AuditTree::Blocks).head();
     let request = ReadmissionRequest { region: SG, epoch: 1, base, attestation: "lost".into() };
-    export_and_replay(execute_edited_rounds(create_genesis(1), 2, |region, round, block| {
-        activate(round, block);
+    export_and_replay(execute_edited_rounds(genesis, 2, |region, round, block| {
         if round != 2 || block.is_signing_point {
             return;
         }

@@ -226,7 +226,8 @@ async fn approvals_of_one_credential_count_once() {
     lose_disks(&cluster).await;
     let request = cluster.run_json(REQUEST).await;
     assert_refusal(&cluster, &format!("{APPROVE} --credential operator"), "nothing was sent").await;
-    assert_eq!(cluster.run_json("admin readmissions").await["fra"]["records"], json!([]));
+    let readmissions = cluster.run_json("admin readmissions --region fra").await;
+    assert_eq!(readmissions["fra"]["records"], json!([]));
 
     let path = cluster.get_directory().join("backup/readmission-request.json");
     let action = AdminAction::ApproveReadmission(zledger_config::read_json(&path).unwrap());
