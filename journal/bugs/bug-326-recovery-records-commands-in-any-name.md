@@ -19,10 +19,12 @@ Two siblings on the same route:
 
 - The sender chose the commands' ids, which no leader looked up, so a key could occur twice. The leader now derives them from the tree of
   all earlier blocks.
-- One seal for the highest epoch number made every later recovery impossible. A process is now sealed at most 256 numbers ahead, so using
-  them up takes over 500 restarts, and so access to the hosts.
+- One seal for the highest epoch number made every later recovery impossible. A number above 65,535 now needs `recovery-operator.pem` on
+  the host. The first fix sealed a process at most 256 numbers ahead, which stranded replicas that had missed more recoveries (simulator
+  seeds 44500373 and 44500721).
 
-**Tests.** `recovery_rights.rs` of the replica, `request_in_the_name_of_another_role_is_rejected_from_version_5_on`, and
+**Tests.** `recovery_rights.rs` of the replica, `operator_cannot_use_up_the_epoch_numbers`,
+`request_in_the_name_of_another_role_is_rejected_from_version_5_on`, and
 `command_that_no_recovery_sends_is_named_and_the_replay_continues`.
 
 **Cost.** One map lookup for each command. A replay that release 0.4 interrupted starts again.

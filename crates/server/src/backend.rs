@@ -189,6 +189,13 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     ) -> Result<Vec<u8>, ServiceError> {
         let step = (RecoveryStep::decode(&step).ok().filter(|_| step.len() <= MAX_STEP_BYTES))
             .ok_or_else(|| ServiceError::Unsupported("the body is no recovery step".to_owned()))?;
+        if step.needs_host_consent() && !self.is_recovery_operator(sender) {
+            return Err(ServiceError::Unsupported(
+                "an epoch of so high a number needs the operator's certificate as \
+                 recovery-operator.pem beside the replica's signing key"
+                    .to_owned(),
+            ));
+        }
         Ok(self
             .service
             .run_recovery_step(step, sender, self.host.list_recorded_sets())

@@ -335,3 +335,25 @@ async fn expired_authority_fails_the_check_but_its_replica_starts() {
     cluster.restart_replicas(&cluster.topology.list_replicas()).await;
     cluster.open_account("sg:1:1", 100).await;
 }
+
+#[tokio::test]
+async fn operator_cannot_use_up_the_epoch_numbers() {
+    use zledger_replica::epoch::RecoveryStep;
+    use zledger_types::encoding::Format;
+
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let seal = async |number: u64| {
+        let (operator, step) = (cluster.get_client("operator"), RecoveryStep::Seal(number << 44));
+        let method = "POST".parse().unwrap();
+        operator.send_raw_request("sg", method, "/v1/admin/recovery", step.encode()).await
+    };
+    let error = seal(zledger_consensus::MAX_EPOCH_NUMBER).await.unwrap_err();
+    assert!(error.to_string().contains("recovery-operator.pem"), "{error}");
+    seal(65_535).await.unwrap();
+    let (recovery, directory) =
+        ("region recover sg --statement test --timeout 60", cluster.get_directory());
+    assert!(cluster.run_failing(recovery).await.contains("recovery-operator.pem"));
+    let consent = directory.join("replicas/sg-0/recovery-operator.pem");
+    std::fs::copy(directory.join("credentials/operator.pem"), consent).unwrap();
+    assert_eq!(cluster.run_json(recovery).await["epoch"], 65_536);
+}

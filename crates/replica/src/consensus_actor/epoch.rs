@@ -19,9 +19,6 @@ use crate::epoch::{EpochNotice, EpochRecord, RecoveryStep};
 use crate::health::create_quarantine_error;
 
 const NOTICE_INTERVAL_US: u64 = 500_000;
-/// How far a process is sealed above the epoch of its first seal. Numbers are finite, so without a
-/// limit, an API credential alone could make every later recovery impossible.
-const MAX_SEAL_DISTANCE: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct EpochState {
@@ -34,8 +31,6 @@ pub(super) struct EpochState {
     /// The epoch for which this process was sealed. No other may start it, because its disk may be
     /// a copy from before an earlier start.
     sealed_id: Option<u64>,
-    /// The highest epoch number for which this process may be sealed, from its first seal on.
-    max_seal_number: Option<u64>,
     next_notice_us: u64,
     /// Whether a probe has found a later epoch, whose first block was not committed yet.
     is_superseded: bool,
@@ -115,14 +110,6 @@ impl ConsensusActor {
                 return Ok(Err("the replica takes no part in its region".to_owned()));
             }
             RecoveryStep::Seal(id) if log.epoch.can_seal(id, log.term) => {
-                let own_number = get_epoch_number(log.epoch.id.max(log.term));
-                let max_number =
-                    *self.epoch_state.max_seal_number.get_or_insert(own_number + MAX_SEAL_DISTANCE);
-                if get_epoch_number(id) > max_number {
-                    return Ok(Err(format!(
-                        "the replica is sealed for no epoch above {max_number} until it is restarted"
-                    )));
-                }
                 tracing::warn!(epoch = get_epoch_number(id), "an operator sealed the replica");
                 context.health.store_epoch_id(id)?;
                 context.cluster_id.set_epoch_id(id);
@@ -143,9 +130,7 @@ impl ConsensusActor {
                 let start = record.start;
                 context.health.store_epoch_record(*record)?;
                 self.consensus.start_epoch(start);
-                let EpochState { last_term, max_seal_number, .. } = self.epoch_state;
-                self.epoch_state =
-                    EpochState { max_seal_number, ..EpochState::new(start.id, last_term) };
+                self.epoch_state = EpochState::new(start.id, self.epoch_state.last_term);
                 self.update_election_suspension();
                 self.disk.has_stored_proof = false;
                 context.participation.end_offer_wait();

@@ -160,6 +160,12 @@ impl RecoveryStep {
     /// Asks for a report without any comparison.
     pub const REPORT: Self = Self::Report { heights: Vec::new(), block_trees: Vec::new() };
 
+    /// Returns whether only the operator that the replica's host names may send the step. Epoch numbers
+    /// are finite, so an API credential alone could otherwise make every later recovery impossible.
+    pub fn needs_host_consent(&self) -> bool {
+        matches!(*self, Self::Seal(id) if get_epoch_number(id) > zledger_consensus::MAX_EPOCH_NUMBER / 2)
+    }
+
     /// Fails if the step has a command in the name of a credential other than `sender`.
     pub(crate) fn check_sender(&self, sender: CredentialId) -> Result<(), String> {
         let Self::Start(record) = self else { return Ok(()) };

@@ -70,17 +70,3 @@ fn sender_cannot_choose_the_ids_of_the_first_block() {
     assert!(service.get_administration().credentials.revoked.contains_key(&OTHER));
     assert_eq!(region.run_to_completion(service.read_command(COMMAND_ID)).unwrap(), None);
 }
-
-#[test]
-fn operator_cannot_use_up_the_epoch_numbers() {
-    let mut region = Region::create(1, 4);
-    let mut seal = |number: u64| run_step(&mut region, RecoveryStep::Seal(number << 44));
-    assert!(seal(zledger_consensus::MAX_EPOCH_NUMBER).is_err());
-    seal(256).unwrap();
-    assert!(seal(257).unwrap_err().to_string().contains("until it is restarted"));
-    region.start(0);
-    region.run_for(3000);
-    crate::epochs::recover_regardless(&mut region);
-    region.send_transfers(1);
-    assert_eq!(region.get_status(0).epoch, 257);
-}
