@@ -3,8 +3,7 @@
 use zledger_replica::DiskOrigin;
 use zledger_storage::Disk;
 use zledger_types::{
-    AdminAction, AuditTree, BankId, ProtocolVersion, QuarantineKind, Request, TransferDetails,
-    TransferId,
+    AuditTree, BankId, ProtocolVersion, QuarantineKind, Request, TransferDetails, TransferId,
 };
 
 use crate::corruption::{remove_files, rewrite_first_transfer, rewrite_log};
@@ -149,20 +148,10 @@ fn details_that_were_replaced_by_their_digest_are_a_rewrite_from_version_5_on() 
     let digest = zledger_merkle::hash_leaf(&[&salt[..], text.as_bytes()].concat());
     let cases = ["execution", "scrub", "read"].map(|detector| (ProtocolVersion::V5, detector));
     for (version, detector) in [(ProtocolVersion::V4, "execution")].into_iter().chain(cases) {
-        let mut region = Region::create_at_version(3, 4, ProtocolVersion::V4);
-        let activate = |region: &mut Region, number, version| {
-            let command = crate::members::build_command(
-                number,
-                AdminAction::ActivateProtocolVersion(version),
-            );
-            let leader = region.wait_for_leader();
-            region.submit(leader, command).unwrap();
-        };
-        activate(&mut region, 98, version);
+        let mut region = Region::create_at_version(3, 4, version);
         let Request::Transfer(transfer) = build_transfer(9999, get_account(0, 2)) else { panic!() };
         let transfer = transfer.with_details(TransferDetails::Open { salt, text: text.into() });
         region.submit(0, vec![Request::Transfer(transfer)]).unwrap();
-        activate(&mut region, 99, ProtocolVersion::V5);
         region.send_transfers(300);
         region.kill(0);
         rewrite_log(&region.machines[0].disk, &open, &[&[7][..], &digest.0].concat());

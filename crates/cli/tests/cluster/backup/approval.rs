@@ -245,5 +245,7 @@ async fn approvals_of_one_credential_count_once() {
     let incidents = cluster.run_json(&format!("{WATCH} state.json")).await["incidents"].take();
     let epochs = Vec::from_iter(incidents.as_array().unwrap().iter().map(|it| &it["epoch"]));
     assert_eq!(epochs, [2]);
-    assert_eq!(audit_ledger(&cluster).await["incidents"][0]["approver_count"], 2);
+    cluster.run_json("audit export --output history --timeout 90").await;
+    let report = cluster.run_json("audit replay history --trust-root trust-root.json").await;
+    assert_eq!(report["incidents"][0]["approver_count"], 2);
 }
