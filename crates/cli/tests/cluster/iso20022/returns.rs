@@ -320,6 +320,12 @@ async fn return_is_not_rejected_after_the_cancellation_of_an_earlier_one() {
     wait_until("fra credits all", async || cluster.get_balances("fra:3:1").await.0 == 1040).await;
     start_outage(&cluster).await;
     let bank = cluster.get_client("bank-3");
+    wait_until("fra can cancel a new hold", async || {
+        let hold = build_transfer("fra:3:1", "sg:1:1", 1);
+        cluster.send_transfer(&hold).await;
+        bank.cancel_transfer("fra", hold.id).await.is_ok()
+    })
+    .await;
     for original in originals {
         let first = send_return(bank, original, "A", 2).await.unwrap();
         let (refund, second) = tokio::join!(
