@@ -11,7 +11,7 @@ use zledger_types::service::{
 };
 use zledger_types::{
     AdminAction, AuditTree, BankId, Command, Control, Event, NumberedHold, Outcome, OutcomeBatch,
-    RegionId, Request, Stream, get_unix_ms,
+    ProtocolVersion, RegionId, Request, Stream, get_unix_ms,
 };
 
 use super::Service;
@@ -49,11 +49,14 @@ pub(crate) fn find_lost_region(context: &Context, requests: &[Request]) -> Optio
 }
 
 impl<P: Ports> Service<P> {
-    /// Refuses an approval in a region that is stopped itself.
+    /// Refuses an approval in a region that is stopped itself, and any command that would cut a region
+    /// off if it would be forwarded to a leader that does not check the silence.
     pub(super) fn check_approval(&self, requests: &[Request]) -> Result<(), ServiceError> {
         let context = &self.context;
+        if find_lost_region(context, requests).is_none() {
+            return Ok(());
+        }
         if matches!(Request::find_sole_action(requests), Some(AdminAction::ApproveReadmission(_)))
-            && find_lost_region(context, requests).is_some()
             && context.history.get_view().peers[context.region().index()].alarm.is_some()
         {
             return Err(ServiceError::Unsupported(format!(
@@ -61,6 +64,12 @@ impl<P: Ports> Service<P> {
                  in the other regions",
                 context.genesis.get_region_name(context.region())
             )));
+        }
+        let leader = context.get_leader().filter(|&leader| leader != context.replica());
+        let version = leader.and_then(|leader| context.peer_versions.get_version(leader));
+        if version.is_some_and(|version| version < ProtocolVersion::V5) {
+            let cause = "the leader runs an earlier release, so only it takes this command";
+            return Err(ServiceError::Unavailable(cause.to_owned()));
         }
         Ok(())
     }

@@ -4,11 +4,11 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use zledger_replica::KeyStore;
+use zledger_replica::{ConsensusInput, KeyStore, Ports};
 use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Endpoints, Hash, MemberChange, ReadmissionRequest,
-    RegionId, Request, SigningKey, TransferId, TreeHead,
+    AdminAction, AdminRequest, CredentialId, Endpoints, Hash, MemberChange, ProtocolVersion,
+    ReadmissionRequest, RegionId, Request, SigningKey, TransferId, TreeHead,
 };
 
 use crate::epochs::recover_regardless;
@@ -268,6 +268,20 @@ fn new_leader_declares_a_loss_only_after_its_own_silence_timeouts() {
     }
     region.run_for(9000);
     assert_eq!(region.submit((leader + 1) % 3, command).unwrap()[0].0, Status::Settled);
+}
+
+#[test]
+fn declared_loss_is_not_forwarded_to_a_leader_of_an_earlier_release() {
+    let mut region = Region::create(3, 0);
+    region.run_for(60_000);
+    let leader = region.wait_for_leader();
+    let follower = (leader + 1) % 3;
+    let version = ConsensusInput::PeerVersion(leader as u8, Some(ProtocolVersion::V4));
+    region.machines[follower].ports.send(version);
+    region.run_for(10);
+    let action = AdminAction::DeclareLoss { region: RegionId(1), justification: "case 1".into() };
+    let error = region.submit(follower, build_command(9, action)).unwrap_err();
+    assert!(error.to_string().contains("runs an earlier release"), "{error}");
 }
 
 #[test]
