@@ -227,7 +227,7 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 			result.Held.Sequence-e.Release.FirstSequence < uint64(e.Release.Count):
 			kind = "release"
 		case e.Refund != nil && isHeld(e.Refund.Sequence, e.Refund.Transfer) &&
-			(refusal == nil || *refusal == e.Refund.Reason):
+			(refusal == nil || *refusal == e.Refund.Reason || e.Refund.Reason == reasonChannelStopped):
 			kind = "refund"
 		case e.Cancellation != nil && isHeld(e.Cancellation.Sequence, e.Cancellation.Transfer) &&
 			(e.Cancellation.Reason == reasonCancelled || e.Cancellation.Reason == reasonDeadlineExpired):

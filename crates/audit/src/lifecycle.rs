@@ -146,7 +146,9 @@ impl<'a> Lifecycle<'a> {
                     .then_some((Release, None))
             }
             (Hold | Refusal, Event::Refund { sequence, transfer, reason }) => {
-                let is_same_reason = self.reason.is_none_or(|refusal| refusal == *reason);
+                // A verdict refunds with one reason, whatever that of the unknown refusal was.
+                let is_same_reason = *reason == Reason::ChannelStopped
+                    || self.reason.is_none_or(|refusal| refusal == *reason);
                 (is_at_source && is_same(*sequence, transfer) && is_same_reason)
                     .then_some((Refund, Some(*reason)))
             }

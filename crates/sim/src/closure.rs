@@ -53,10 +53,8 @@ impl World {
             self.send_command(region, AdminAction::ResumeLocalWrites);
         }
         let source = self.draw_other_region(region);
-        if rollback.has_verdicts
-            && self.random.draw_bool(COMMAND_PROBABILITY)
-            && let Some(verdict) = self.checker.create_verdict(source, &rollback.backup)
-        {
+        if rollback.has_verdicts && self.random.draw_bool(COMMAND_PROBABILITY) {
+            let verdict = self.checker.create_verdict(source, &rollback.backup);
             self.send_command(source, AdminAction::DecideHolds(verdict));
         }
         true

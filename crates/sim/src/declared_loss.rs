@@ -45,8 +45,8 @@ impl World {
         peers.retain(|&peer| {
             self.checker.count_open_holds(|from, to| (from, to) == (peer, region)) > 0
         });
-        let create_verdict = |peer| Some((peer, self.checker.create_verdict(peer, &loss.backup)?));
-        let verdicts = Vec::from_iter(peers.into_iter().filter_map(create_verdict));
+        let create_verdict = |peer| (peer, self.checker.create_verdict(peer, &loss.backup));
+        let verdicts = Vec::from_iter(peers.into_iter().map(create_verdict));
         if verdicts.is_empty() || loss.end_us.is_some_and(|end_us| self.now_us >= end_us) {
             return false;
         }

@@ -336,7 +336,12 @@ impl CrossChecks<'_> {
                     format!("its refusal is {refusal:?}, but its cancellation is {cancellation:?}");
                 return reject(destination, cause);
             }
-            if is_resolved && refund != refusal {
+            // A verdict's refund has one reason, whatever that of the unknown refusal was.
+            let is_refund_by_verdict = refund == Some(Reason::ChannelStopped)
+                && refusal.is_some()
+                && (sender.state.machine.administration.readmissions.verdicts.iter())
+                    .any(|it| it.verdict.destination == destination && sequence < it.end_sequence);
+            if is_resolved && refund != refusal && !is_refund_by_verdict {
                 return reject(
                     source,
                     format!("its refund is {refund:?}, but its refusal is {refusal:?}"),

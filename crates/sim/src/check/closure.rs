@@ -67,26 +67,20 @@ impl Checker {
         self.rolled_back.is_some_and(|chain| chain.region == region)
     }
 
-    /// Returns a verdict that releases the lost credits, unless it would contradict the backup.
-    pub fn create_verdict(
-        &self,
-        source: RegionId,
-        backup: &RegionBackup,
-    ) -> Option<ChannelVerdict> {
+    /// Returns a verdict that releases the backup's credits, and some of the lost ones.
+    pub fn create_verdict(&self, source: RegionId, backup: &RegionBackup) -> ChannelVerdict {
         let (region, base_height) = (backup.region, backup.get_entries().len() as u64);
         let holds = &self.channels[source.index()][region.index()].holds;
         let decided = || holds.iter().filter(|it| it.resolution.is_none() && it.decision.is_some());
         let is_in_base = |hold: &Hold| hold.decision.is_some_and(|at| at.height <= base_height);
         let credited = decided().filter(|hold| hold.refusal.is_none());
         let exceptions = credited.filter(|hold| is_in_base(hold) || hold.transfer.id.0[0] % 2 == 0);
-        (!decided().any(|hold| is_in_base(hold) && hold.refusal.is_some())).then(|| {
-            ChannelVerdict {
-                destination: region,
-                ending: HoldEnding::Refund,
-                exceptions: exceptions.map(|hold| hold.transfer.get_key()).collect(),
-                justification: "chosen by the simulator".into(),
-            }
-        })
+        ChannelVerdict {
+            destination: region,
+            ending: HoldEnding::Refund,
+            exceptions: exceptions.map(|hold| hold.transfer.get_key()).collect(),
+            justification: "chosen by the simulator".into(),
+        }
     }
 
     /// Notes the refunds in an entry of the rolled-back chain.

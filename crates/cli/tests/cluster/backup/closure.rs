@@ -172,6 +172,41 @@ async fn verdict_ends_the_skipped_holds_and_binds_a_later_readmission() {
     audit_ledger(&cluster).await;
 }
 
+#[tokio::test]
+async fn verdict_that_refunds_a_refused_hold_agrees_with_the_backup() {
+    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    for region in REGIONS {
+        cluster.open_account(&format!("{region}:1:1"), 100).await;
+    }
+    cluster.run_json(&format!("{WATCH} before.json")).await;
+    // The hold reaches `sg`, which refuses it only once no outcome can return.
+    cluster.run_text("admin drain pause --region sg").await;
+    let refused = build_transfer("fra:1:1", "sg:1:999", 5);
+    cluster.send_transfer(&refused).await;
+    wait_for_checkpoint_of(&cluster, "sg", "fra").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    cluster.run_text("admin drain resume --region sg").await;
+    let client = cluster.get_client("bank-1");
+    wait_until("sg refuses", async || client.get_transfer("sg", refused.id, None).await.is_ok())
+        .await;
+    back_up(&cluster).await;
+    lose_disks(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.run_text("admin declare-loss sg --justification case-7 --timeout 90").await;
+    cluster
+        .run_text("admin decide-holds sg --region fra --verdict refund --justification case-7")
+        .await;
+    assert_eq!(cluster.wait_until_final(&refused).await, STOPPED);
+
+    readmit_region(&cluster, "deliver").await;
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 1).await;
+    assert_eq!(reconcile(&cluster).await["available"], "300");
+    assert_eq!(cluster.get_balances("fra:1:1").await, (99, 0));
+    wait_for_checkpoint_of(&cluster, "fra", "sg").await;
+    assert!(verify_proof(&cluster, &refused).await.contains("refunded"));
+    audit_ledger(&cluster).await;
+}
+
 /// Neither region gives evidence for the other's readmission, and no answer between them decides an undelivered hold.
 #[tokio::test]
 async fn verdict_refunds_a_hold_between_two_rolled_back_regions() {
