@@ -7,9 +7,10 @@ was booked before it was sent, on the previous day's statement.
 
 **Cause.** Without a reference, blocks got the earlier of the two times. That keeps ledger time out of the future, but is a guess.
 
-**Fix.** While that earlier time is a minority's, the leader books no money: requests get 503, and deliveries wait. Commands continue.
+**Fix.** While that earlier time is a minority's and a region is cut off, the leader books no money: requests get 503, and deliveries wait. Commands continue.
 Another region's sample, or a correction of either side, ends the wait. The first version also waited after every region had answered
-with a time of its own, which nothing could end: simulator seed 44500072.
+with a time of its own, or
+was silent because its own time was paused, which no link could end: simulator seeds 44500072 and 44501123.
 
 **Tests.** `region_behind_by_less_than_the_downtime_moves_no_booking_time`, which was an expected failure,
 `third_region_ends_a_dispute_for_either_side` and `disputed_time_books_no_money_and_delays_no_command`.

@@ -7,7 +7,7 @@
 //! [`record`](super::record). A reference that no other region has had ends when they contradict it.
 
 use zledger_types::service::{ClockStatus, TimeSource};
-use zledger_types::{CLOCK_TOLERANCE_MS, Now, TimeBounds};
+use zledger_types::{CLOCK_TOLERANCE_MS, Now, RegionId, TimeBounds};
 
 use super::record::RESTORED_SAMPLE_KEY;
 use super::sample::{Reading, Sample, find_median};
@@ -156,9 +156,9 @@ impl RegionClock {
     }
 
     /// Returns whether, without a reference, blocks would get the earlier time of a minority of the
-    /// regions. Either side may be wrong, and a region that has not answered can decide that. Once all
-    /// have, a wait could end only by a correction of the clocks, so the earlier time is used.
-    pub fn is_disputed(&self, now: Now) -> bool {
+    /// regions, while one of `cut_off_peers` has never answered. Either side may be wrong, and that
+    /// peer can decide it. Any other wait could end only by a correction of the clocks.
+    pub fn is_disputed(&self, mut cut_off_peers: impl Iterator<Item = RegionId>, now: Now) -> bool {
         if !self.is_contradicted(now) || self.read_reference(now).is_some() {
             return false;
         }
@@ -167,7 +167,7 @@ impl RegionClock {
         let has_majority = |reading: Reading| {
             2 * regions.iter().filter(|it| it.is_near(reading)).count() > self.peer_count + 1
         };
-        self.regions.keys().filter(|&&it| it != RESTORED_SAMPLE_KEY).count() < self.peer_count
+        cut_off_peers.any(|peer| !self.regions.contains_key(&peer))
             && regions.iter().any(|&it| agreed.is_ahead_of(it) && !has_majority(it))
     }
 

@@ -412,7 +412,8 @@ fn assert_no_early_booking(peer_count: usize) {
     clock.peer_count = peer_count;
     let bounds = measure_bounds(&clock, elapsed_ms);
     assert!(
-        clock.is_disputed(create_now(elapsed_ms, 0)) || bounds.is_none_or(|it| it[0] >= -1000),
+        clock.is_disputed((2..=peer_count as u8).map(RegionId), create_now(elapsed_ms, 0))
+            || bounds.is_none_or(|it| it[0] >= -1000),
         "transfers are booked early: {bounds:?}"
     );
 }
@@ -434,16 +435,22 @@ fn third_region_ends_a_dispute_for_either_side() {
         let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
         sample_regions(&mut clock, elapsed_ms, &[-20_000, third_offset_ms]);
         sample_voters(&mut clock, elapsed_ms + 200, &[0; 3]);
-        assert!(!clock.is_disputed(create_now(elapsed_ms + 200, 0)));
+        assert!(!clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms + 200, 0)));
         let error_ms = measure_error(&clock, elapsed_ms + 200, 0).1;
         assert!(error_ms.abs_diff(third_offset_ms) <= 1000, "{error_ms}");
     }
     let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
     sample_regions(&mut clock, elapsed_ms, &[-20_000, 20_000]);
     sample_voters(&mut clock, elapsed_ms + 200, &[0; 3]);
-    assert!(!clock.is_disputed(create_now(elapsed_ms + 200, 0)), "no region is left to ask");
+    assert!(
+        !clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms + 200, 0)),
+        "no region is left to ask"
+    );
     let (clock, elapsed_ms) = reboot_beside_wrong_region(HOUR_MS);
-    assert!(!clock.is_disputed(create_now(elapsed_ms, 0)), "its own time is the earlier one");
+    assert!(
+        !clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms, 0)),
+        "its own time is the earlier one"
+    );
 }
 
 #[test]
