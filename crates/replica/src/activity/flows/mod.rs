@@ -10,6 +10,7 @@
 
 mod items;
 mod report;
+mod resets;
 mod table;
 #[cfg(test)]
 mod tests;

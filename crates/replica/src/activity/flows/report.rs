@@ -11,6 +11,7 @@ use zledger_types::{RegionId, Tally};
 
 use super::items::ItemKind;
 use super::read_table_before;
+use super::resets::ChannelResets;
 use super::table::{Series, Table, Tallies};
 use crate::activity::reader::find_first;
 use crate::history::History;
@@ -37,11 +38,13 @@ impl Prefix {
         Self { sequences: sequence..sequence, end_second: 0 }
     }
 
-    /// A hold before a reset of the time counts as no later than the first hold after it.
-    fn before_second(series: &Series, end_second: u64) -> Self {
-        let index = series.resets.iter().rposition(|&(_, second)| second < end_second);
-        let start = index.map_or(0, |index| series.resets[index].0);
-        let next_reset = series.resets.get(index.map_or(0, |index| index + 1));
+    /// A hold before a reset of the time counts as no later than the first hold after it, and no
+    /// later than the bound of that reset.
+    fn before_second(series: &Series, resets: &ChannelResets, end_second: u64) -> Self {
+        let bounds = resets.bounds.iter().map(|bound| (bound.sent_count, bound.second));
+        let earlier = series.resets.iter().copied().chain(bounds).filter(|it| it.1 < end_second);
+        let start = earlier.map(|(sequence, _)| sequence).max().unwrap_or(0);
+        let next_reset = series.resets.iter().find(|&&(sequence, _)| sequence > start);
         Self { sequences: start..next_reset.map_or(u64::MAX, |reset| reset.0), end_second }
     }
 
@@ -89,7 +92,9 @@ impl<'a> FlowReader<'a> {
     }
 
     fn read_outgoing(&self, period: HoldPeriod, peer: RegionId) -> io::Result<ChannelFlows> {
-        let [start, end] = self.sum_period(period, peer, ItemKind::Hold)?;
+        let channel = (self.view.membership.region, peer);
+        let resets = ChannelResets::read(self.history, &self.view, channel, self.current.time_ms)?;
+        let [start, end] = self.sum_period(period, peer, ItemKind::Hold, &resets)?;
         let sum_before = |kind, sequence| match kind {
             ItemKind::Cancellation => self.sum_cancellations(peer, sequence),
             ItemKind::Hold if sequence == start.end_sequence => Ok(start.tallies.clone()),
@@ -107,15 +112,23 @@ impl<'a> FlowReader<'a> {
         for ((pair, _), tally) in sum_range(ItemKind::Hold, all.clone())? {
             rows.insert(pair, PairFlows { total: tally, credited: tally, ..PairFlows::default() });
         }
-        for range in self.current.reader.list_unresolved_ranges(peer) {
-            let unresolved = range.start.max(all.start)..range.end.min(all.end);
-            for ((pair, _), tally) in sum_range(ItemKind::Hold, unresolved.clone())? {
-                rows.entry(pair).or_default().open += tally;
+        let sum_open_holds = |holds: Range<u64>| {
+            let mut sums = BTreeMap::<BankPair, Tally>::new();
+            for range in self.current.reader.list_unresolved_ranges(peer) {
+                let unresolved = range.start.max(holds.start)..range.end.min(holds.end);
+                for ((pair, _), tally) in sum_range(ItemKind::Hold, unresolved.clone())? {
+                    *sums.entry(pair).or_default() += tally;
+                }
+                for ((pair, _), tally) in sum_range(ItemKind::Cancellation, unresolved)? {
+                    subtract_tally(sums.entry(pair).or_default(), tally);
+                }
             }
-            for ((pair, _), tally) in sum_range(ItemKind::Cancellation, unresolved)? {
-                subtract_tally(&mut rows.entry(pair).or_default().open, tally);
-            }
+            io::Result::Ok(sums)
+        };
+        for (pair, tally) in sum_open_holds(all.clone())? {
+            rows.entry(pair).or_default().open = tally;
         }
+        let later_open_holds = sum_open_holds(all.end..resets.count_earlier_holds())?;
         let refunds = sum_range(ItemKind::Resolution, all.clone())?;
         for ((pair, reason), tally) in
             sum_range(ItemKind::Cancellation, all)?.into_iter().chain(refunds)
@@ -125,13 +138,23 @@ impl<'a> FlowReader<'a> {
             subtract_tally(&mut row.credited, tally);
         }
         rows.values_mut().for_each(|row| subtract_tally(&mut row.credited, row.open));
-        let is_final =
-            period.ends_by(self.current.time_ms) && rows.values().all(|row| row.open.count == 0);
+        let is_final = period.ends_by(self.current.time_ms)
+            && !resets.is_pending
+            && rows.values().all(|row| row.open.count == 0)
+            && later_open_holds.values().all(|tally| tally.count == 0);
         Ok(ChannelFlows { peer, is_final, end_sequence: end.end_sequence, rows })
     }
 
     fn read_incoming(&self, period: HoldPeriod, peer: RegionId) -> io::Result<ChannelFlows> {
-        let [start, end] = self.sum_period(period, peer, ItemKind::Decision)?;
+        let (heads, region) = (&self.view.foreign_heads, self.view.membership.region);
+        let source_time_ms = heads.get_head(peer).map(|head| head.time_ms);
+        let resets = ChannelResets::read(
+            self.history,
+            &self.view,
+            (peer, region),
+            source_time_ms.unwrap_or(0),
+        )?;
+        let [start, end] = self.sum_period(period, peer, ItemKind::Decision, &resets)?;
         let mut rows = BTreeMap::<BankPair, PairFlows>::new();
         for ((pair, refusal), tally) in subtract_tallies(end.tallies, &start.tallies) {
             let row = rows.entry(pair).or_default();
@@ -140,11 +163,12 @@ impl<'a> FlowReader<'a> {
                 tally;
         }
         let decided_count = self.current.get_series(peer, ItemKind::Decision).end_sequence;
-        let heads = &self.view.foreign_heads;
-        let has_every_hold = heads.get_head(peer).is_some_and(|head| period.ends_by(head.time_ms))
-            && (heads.get_channel(peer, self.view.membership.region))
-                .is_none_or(|channel| channel.sent_count <= decided_count);
-        let is_final = end.end_sequence < decided_count || has_every_hold;
+        let has_every_hold = (heads.get_channel(peer, region))
+            .is_none_or(|channel| channel.sent_count <= decided_count);
+        let is_final = source_time_ms.is_some_and(|time_ms| period.ends_by(time_ms))
+            && !resets.is_pending
+            && resets.count_earlier_holds() <= decided_count
+            && (end.end_sequence < decided_count || has_every_hold);
         Ok(ChannelFlows { peer, is_final, end_sequence: end.end_sequence, rows })
     }
 
@@ -154,10 +178,11 @@ impl<'a> FlowReader<'a> {
         period: HoldPeriod,
         peer: RegionId,
         kind: ItemKind,
+        resets: &ChannelResets,
     ) -> io::Result<[Series; 2]> {
         let series = self.current.get_series(peer, kind);
         let sum_before =
-            |second| self.sum_prefix(peer, kind, &Prefix::before_second(series, second));
+            |second| self.sum_prefix(peer, kind, &Prefix::before_second(series, resets, second));
         let start = period.from_s.map_or(Ok(Series::default()), sum_before)?;
         Ok([start, sum_before(period.to_s.unwrap_or(u64::MAX))?])
     }

@@ -12,7 +12,7 @@ use zledger_types::service::{BankPair, EvidencePage, FlowReport, HoldPeriod, Pai
 use zledger_types::*;
 
 use super::{FlowIndex, FlowReader};
-use crate::activity::ActivityMaintainer;
+use crate::activity::{ActivityMaintainer, ActivityReader};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 use crate::service::evidence::read_traffic;
 
@@ -25,6 +25,7 @@ struct TestRegion {
     ledger: Ledger,
     history: History,
     disk: Arc<dyn Disk>,
+    checkpoint: Option<Arc<Checkpoint>>,
 }
 
 impl TestRegion {
@@ -44,7 +45,8 @@ impl TestRegion {
             usize::MAX,
             ledger.get_view(),
         );
-        let (mut this, mut requests) = (Self { ledger, history, disk }, Vec::new());
+        let (mut this, mut requests) =
+            (Self { ledger, history, disk, checkpoint: None }, Vec::new());
         for (bank, number) in
             (1..=2).flat_map(|bank| (0..ACCOUNT_COUNT).map(move |number| (bank, number)))
         {
@@ -63,7 +65,8 @@ impl TestRegion {
     fn execute(&mut self, block: Block) -> Option<Head> {
         let execution = self.ledger.execute(&block, &mut self.history.files.clone()).unwrap();
         let record = BlockRecord::new(execution.header, execution.results, &execution.tree);
-        let (block, view) = (ExecutedBlock::new(block, record, None), self.ledger.get_view());
+        let (block, mut view) = (ExecutedBlock::new(block, record, None), self.ledger.get_view());
+        view.global.latest_checkpoint = self.checkpoint.clone();
         self.history.append(block, &[], execution.header_hash, &[], Some(view.into()), 0).unwrap();
         execution.signing_point.map(|signing_point| signing_point.head)
     }
@@ -128,6 +131,8 @@ struct Model {
     holds: Vec<Hold>,
     /// The number of the source's channel batches whose time is in `holds`.
     channel_batch_count: u64,
+    /// The number of holds and the second at each checkpoint, which only a reset causes.
+    reset_bounds: Vec<(usize, u64)>,
 }
 
 impl Model {
@@ -140,7 +145,43 @@ impl Model {
         let genesis = Arc::new(Genesis::with_protocol_version(regions.into(), version).unwrap());
         let [source, destination] = REGIONS.map(|region| TestRegion::new(&genesis, region));
         let (rng, time) = (SmallRng::seed_from_u64(version.0.into()), LedgerTime::default());
-        Self { rng, source, destination, time, holds: Vec::new(), channel_batch_count: 0 }
+        let (holds, reset_bounds) = (Vec::new(), Vec::new());
+        Self { rng, source, destination, time, holds, channel_batch_count: 0, reset_bounds }
+    }
+
+    /// Gives both regions a checkpoint with the source's current head.
+    fn add_checkpoint(&mut self) {
+        let head = CertifiedHead { head: self.source.add_signing_point(), signatures: Vec::new() };
+        let checkpoint = Arc::new(Checkpoint {
+            ledger: Hash::default(),
+            region_names: Vec::new(),
+            number: self.source.checkpoint.as_ref().map_or(1, |it| it.number + 1),
+            term: 1,
+            previous: Hash::default(),
+            time_ms: self.time.pack(),
+            cut: Cut(vec![Some(head.into()), None]),
+        });
+        for region in [&mut self.source, &mut self.destination] {
+            let file = &region.history.files.checkpoints;
+            file.append(&checkpoint.encode(), checkpoint.compute_hash()).unwrap();
+            region.checkpoint = Some(checkpoint.clone());
+            region.execute(Block::default());
+        }
+        self.reset_bounds.push((self.holds.len(), self.time.unix_ms / 1000));
+    }
+
+    /// Appends a block without holds, at `unix_ms` in `epoch`.
+    fn set_time(&mut self, epoch: u16, unix_ms: u64) {
+        self.time = LedgerTime { epoch, unix_ms };
+        self.source.execute(Block { time_ms: self.time.pack(), ..Block::default() });
+    }
+
+    /// Returns `is_final` and the number of holds before `to_s`, at the source and the destination.
+    fn summarize_sides(&mut self, to_s: u64) -> [(bool, u64); 2] {
+        self.destination.receive(&mut self.source, Stream::Holds, usize::MAX);
+        let period = HoldPeriod { from_s: None, to_s: Some(to_s) };
+        [self.source.read_report(period).outgoing, self.destination.read_report(period).incoming]
+            .map(|it| (it[0].is_final, it[0].rows.values().map(|row| row.total.count).sum()))
     }
 
     fn send_block(&mut self, mut requests: Vec<Request>) {
@@ -270,10 +311,10 @@ impl Model {
         let find_sequences = |count: usize| {
             let bounds = [from_s.unwrap_or(0), to_s.unwrap_or(u64::MAX)];
             let [start, end] = bounds.map(|second| {
-                self.holds[..count]
-                    .iter()
-                    .rposition(|hold| hold.second < second)
-                    .map_or(0, |index| index + 1)
+                let last_index = self.holds[..count].iter().rposition(|hold| hold.second < second);
+                let bounds = self.reset_bounds.iter().filter(|bound| bound.1 < second);
+                let ends = bounds.map(|bound| bound.0.min(count));
+                ends.fold(last_index.map_or(0, |index| index + 1), usize::max)
             });
             start..end
         };
@@ -285,8 +326,8 @@ impl Model {
         let sequences = find_sequences(self.holds.len());
         assert_eq!(outgoing.rows, self.sum_holds(sequences.clone(), resolved_count), "{period:?}");
         assert_eq!(incoming.rows, self.sum_holds(find_sequences(decided_count), usize::MAX));
-        let is_resolved = sequences
-            .into_iter()
+        let is_resolved = (sequences.start
+            ..sequences.end.max(self.reset_bounds.last().map_or(0, |it| it.0)))
             .all(|sequence| sequence < resolved_count || self.holds[sequence].is_cancelled);
         assert_eq!(outgoing.is_final, period.ends_by(self.time.pack()) && is_resolved);
         if outgoing.is_final && incoming.is_final && self.time.epoch == 0 {
@@ -323,6 +364,9 @@ fn both_sides_report_any_period_exactly() {
             model.set_link(if is_cut { LinkMode::Autonomous } else { LinkMode::Connected });
             (0..10).for_each(|_| model.send_block(Vec::new()));
             model.read_channel_batch_times(first_exact_sequence);
+            if round == 90 || round == 100 {
+                model.add_checkpoint();
+            }
             if is_cut {
                 model.cancel_holds();
             } else {
@@ -337,6 +381,43 @@ fn both_sides_report_any_period_exactly() {
         assert!(model.holds.iter().filter(|hold| hold.is_cancelled).count() > 300);
         assert!((50..300).contains(&final_count), "{final_count} of 360 periods were final");
     }
+}
+
+#[test]
+fn future_dated_holds_count_at_the_reset_before_the_channel_has_another_hold() {
+    let mut model = Model::new(ProtocolVersion::LATEST);
+    model.set_time(0, 3_600_000);
+    (0..10).for_each(|_| model.send_block(Vec::new()));
+    let hold_count = model.holds.len() as u64;
+    assert!(hold_count > 0);
+    model.set_time(1, 100_000);
+    assert_eq!(model.summarize_sides(100), [(false, 0); 2], "no checkpoint has the reset");
+    model.add_checkpoint();
+    model.set_time(1, 110_000);
+    assert_eq!(model.summarize_sides(100), [(false, 0), (true, 0)], "future-dated holds are open");
+    assert_eq!(model.summarize_sides(105), [(false, hold_count), (true, hold_count)]);
+    model.source.receive(&mut model.destination, Stream::Outcomes, usize::MAX);
+    assert_eq!(model.summarize_sides(700), [(false, hold_count); 2], "the period has not ended");
+    for _ in 0..2 {
+        assert_eq!(model.summarize_sides(100), [(true, 0); 2]);
+        assert_eq!(model.summarize_sides(105), [(true, hold_count); 2]);
+        (0..10).for_each(|_| model.send_block(Vec::new()));
+    }
+}
+
+/// Known issue 477. The destination's time stays at 0, as while it is paused.
+#[test]
+#[should_panic(expected = "original_time is not the time of the hold")]
+fn credit_during_a_pause_of_the_time_has_the_original_time_of_its_hold() {
+    let mut model = Model::new(ProtocolVersion::LATEST);
+    model.set_time(0, 100_000);
+    (0..10).for_each(|_| model.send_block(Vec::new()));
+    model.destination.receive(&mut model.source, Stream::Holds, usize::MAX);
+    let history = &model.destination.history;
+    let reader = ActivityReader::catch_up(history, |_| false, || false, |step| step());
+    let entries = reader.unwrap().unwrap().read_feed(BankId(2), 0, 100).unwrap().unwrap().entries;
+    let original_time_ms = entries.iter().find_map(|entry| entry.original_time_ms).unwrap();
+    assert!(original_time_ms >= 100_000, "original_time is not the time of the hold");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use zledger_types::{BankId, Event, Outcome, Position, Request, Transfer};
 use super::Version;
 use super::keys::{Class, Key, Term, list_conditions, visit_terms};
 use crate::activity::ActivityReader;
+use crate::activity::epochs::EpochStarts;
 use crate::activity::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT, Segment};
 use crate::activity::tree::{FANOUT, list_children};
 use crate::history::{History, HistoryReader};
@@ -67,7 +68,8 @@ impl<'a> SearchReader<'a> {
         limit: usize,
     ) -> io::Result<(ListPage<Match>, usize)> {
         let (activity, conditions) = (&self.activity, list_conditions(query));
-        let range = self.find_range(query, start)?;
+        let epochs = activity.list_epoch_starts(activity.height)?;
+        let range = self.find_range(query, start, &epochs)?;
         let (mut page, mut weight) = (ListPage { items: Vec::new(), next_position: None }, 0);
         let mut index = activity.find_segment(0, |end| end.height >= range.start.height)?.index;
         let (mut postings, mut details_bytes) = (vec![None; conditions[0].len()], 0);
@@ -95,7 +97,12 @@ impl<'a> SearchReader<'a> {
                 }
                 details_bytes +=
                     found.event.get_transfer().map_or(0, Transfer::count_details_bytes);
-                page.items.push(found);
+                // An auditor compares the trail with the chain, so it keeps the recorded times.
+                let time_ms = match query.subject {
+                    ListSubject::AuditTrail(_) => found.time_ms,
+                    _ => epochs.get_booking_time_ms(found.time_ms),
+                };
+                page.items.push(Match { time_ms, ..found });
             }
             index += 1;
         }
@@ -107,10 +114,10 @@ impl<'a> SearchReader<'a> {
         &self,
         query: &ListQuery,
         start: Option<Position>,
+        epochs: &EpochStarts,
     ) -> io::Result<Range<Position>> {
         let (activity, (last_height, _)) =
             (&self.activity, self.history_reader.get_height_and_view());
-        let epochs = activity.list_epoch_starts(activity.height)?;
         let find_position = |unix_ms: Option<u64>, default_height: u64| {
             let found = unix_ms
                 .map(|unix_ms| activity.find_height_before(epochs.find_packed_time(unix_ms)));

@@ -293,3 +293,18 @@ fn holds_that_end_during_a_search_stay_in_its_page() {
         list_holds(&SearchReader::catch_up(&model.history, || false).unwrap().unwrap()).is_empty()
     );
 }
+
+#[test]
+fn listing_shows_the_booking_time_by_which_it_selects() {
+    let mut model = Model::new();
+    (0..200).for_each(|_| model.append_block());
+    let reset_ms = model.block.time_ms / 2;
+    model.block.time_ms = LedgerTime { epoch: 1, unix_ms: reset_ms }.pack();
+    model.append_block();
+    let to_ms = Some(reset_ms + 100);
+    let query = ListQuery { to_ms, ..create_query(ListSubject::Transfers, None) };
+    let reader = SearchReader::catch_up(&model.history, || false).unwrap().unwrap();
+    let items = reader.find_page(&query, None, 100_000).unwrap().0.items;
+    assert!(items.iter().any(|found| found.position.height > 190));
+    assert!(items.iter().all(|found| Some(get_unix_ms(found.time_ms)) < to_ms));
+}
