@@ -118,8 +118,10 @@ impl FeedCursors {
     }
 }
 
+/// The block tag follows the cursor's own encoding, which release 0.4 decodes only without it.
 pub(crate) fn encode_statement_cursor(genesis: &Genesis, cursor: &StatementCursor) -> String {
     let mut bytes = cursor.encode();
+    bytes.extend(cursor.block_tag.into_iter().flat_map(u64::to_be_bytes));
     bytes.extend(compute_checksum(genesis, &bytes));
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }
@@ -129,7 +131,13 @@ pub(crate) fn decode_statement_cursor(genesis: &Genesis, text: &str) -> Result<S
     let cursor = bytes
         .split_last_chunk()
         .filter(|&(data, checksum)| compute_checksum(genesis, data) == *checksum)
-        .and_then(|(data, _)| StatementCursor::decode(data).ok());
+        .and_then(|(data, _)| {
+            StatementCursor::decode(data).ok().or_else(|| {
+                let (data, tag) = data.split_last_chunk()?;
+                let block_tag = Some(u64::from_be_bytes(*tag));
+                Some(StatementCursor { block_tag, ..StatementCursor::decode(data).ok()? })
+            })
+        });
     cursor.ok_or_else(|| {
         let detail = "expected the next_cursor of a statement of this ledger";
         Error::for_invalid_field("cursor", text, detail)
@@ -179,5 +187,40 @@ impl ListCursors<'_> {
                 "expected the next_cursor of a listing of this region with the same filters";
             Error::for_invalid_field("cursor", text, detail)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::service::{StatementQuery, StatementSection};
+    use zledger_types::{AccountId, Region, SigningKey, Tally};
+
+    use super::*;
+
+    #[test]
+    fn statement_cursor_keeps_its_block_tag_and_needs_none() {
+        let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
+        let region = Region { name: "sg".into(), banks: vec![BankId(1)], replica_keys };
+        let genesis = Genesis::with_protocol_version(vec![region], Default::default()).unwrap();
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        for block_tag in [None, Some(0), Some(u64::MAX)] {
+            let cursor = StatementCursor {
+                query: StatementQuery { account, from_ms: None, to_ms: None, direction: None },
+                currency: "EUR".parse().unwrap(),
+                is_closed: false,
+                opening_balance: 0,
+                closing_balance: 5,
+                last_height: 9,
+                section: StatementSection::Entries,
+                next_height: 3,
+                consumed_count: 1,
+                credits: Tally::default(),
+                debits: Tally::default(),
+                open_holds: Tally::default(),
+                block_tag,
+            };
+            let text = encode_statement_cursor(&genesis, &cursor);
+            assert_eq!(decode_statement_cursor(&genesis, &text).ok(), Some(cursor));
+        }
     }
 }

@@ -11,7 +11,7 @@ use zledger_types::service::{
     AccountEntry, Direction, StatementCursor, StatementEntry, StatementPage, StatementQuery,
     StatementSection,
 };
-use zledger_types::{AccountId, Currency, RegionId, Tally};
+use zledger_types::{AccountId, Currency, ProtocolVersion, RegionId, Tally};
 
 use super::entries::{visit_activity, visit_entries};
 use super::reader::{MAX_PAGE_DETAILS_BYTES, MAX_PAGE_WEIGHT};
@@ -31,6 +31,7 @@ impl ActivityReader<'_> {
             |unix_ms| self.read_balance_before(query.account, epochs.find_packed_time(unix_ms));
         let (previous_height, opening_balance) = query.from_ms.map_or(Ok((0, 0)), read_balance)?;
         let (last_height, closing_balance) = read_balance(query.to_ms.unwrap_or(u64::MAX))?;
+        let has_block_tags = self.get_view().administration.protocol_version >= ProtocolVersion::V5;
         Ok(StatementCursor {
             query,
             currency,
@@ -44,7 +45,13 @@ impl ActivityReader<'_> {
             credits: Tally::default(),
             debits: Tally::default(),
             open_holds: Tally::default(),
+            block_tag: self.read_block_tag(last_height)?.filter(|_| has_block_tags),
         })
+    }
+
+    fn read_block_tag(&self, height: u64) -> io::Result<Option<u64>> {
+        let hash = (height > 0).then(|| self.history.files.read_header_hash(height)).transpose()?;
+        Ok(hash.and_then(|hash| hash.0.first_chunk().copied().map(u64::from_be_bytes)))
     }
 
     /// Returns up to `limit` items after `cursor`, or `None` if the cursor does not describe this
@@ -55,7 +62,10 @@ impl ActivityReader<'_> {
         limit: usize,
         run_workers: impl RunWorkers,
     ) -> io::Result<Option<StatementPage>> {
-        if cursor.last_height > self.height {
+        if cursor.last_height > self.height
+            || cursor.block_tag.is_some()
+                && cursor.block_tag != self.read_block_tag(cursor.last_height)?
+        {
             return Ok(None);
         }
         let page =

@@ -438,6 +438,31 @@ fn statements_book_each_entry_no_later_than_the_next_time_reset() {
 }
 
 #[test]
+fn statement_cursor_of_a_replaced_block_is_refused_on_every_page() {
+    // The chains differ only in their last block, which has no entry of the first page.
+    let [mut lost, mut restored] = [(); 2].map(|()| Model::new());
+    let account = lost.draw_account(HOME);
+    restored.draw_account(HOME);
+    for (model, delay_ms) in [(&mut lost, 0), (&mut restored, 1)] {
+        (0..400).for_each(|_| model.append_block());
+        let mut view = view::RegionView::clone(&model.history.get_view());
+        Arc::make_mut(&mut view.administration).protocol_version = ProtocolVersion::V5;
+        model.next_view = Some(view.into());
+        model.block.time_ms += delay_ms;
+        model.append_block();
+    }
+    let query = StatementQuery { account, from_ms: None, to_ms: None, direction: None };
+    let cursor = lost.create_reader().open_statement(query, get_currency()).unwrap();
+    let is_accepted = |model: &Model, cursor: &service::StatementCursor| {
+        let reader = model.create_reader();
+        reader.read_statement(cursor.clone(), 1, run_on_threads(1)).unwrap().is_some()
+    };
+    assert!(is_accepted(&lost, &cursor));
+    assert!(!is_accepted(&restored, &cursor));
+    assert!(is_accepted(&lost, &service::StatementCursor { block_tag: None, ..cursor }));
+}
+
+#[test]
 fn verification_finds_corruption_in_every_file() {
     let mut model = Model::new();
     (0..1600).for_each(|_| model.append_block());

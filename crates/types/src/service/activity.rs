@@ -142,6 +142,10 @@ pub struct StatementCursor {
     pub debits: Tally,
     /// The open holds so far.
     pub open_holds: Tally,
+    /// Identifies the block at `last_height`, which a restore from a backup can replace. It is
+    /// absent below protocol version 5, whose replicas cannot decode it, and without a block.
+    #[serde(skip)]
+    pub block_tag: Option<u64>,
 }
 
 impl StatementCursor {
