@@ -4,6 +4,7 @@
 //! a rewritten history, and makes the replica's height cover everything acknowledged before the
 //! step. The step then copies up to that height, without waiting for a certified head.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub async fn follow_region(
     let (mut index, mut timeout) = (replica_count - 1, INITIAL_TIMEOUT);
     let max_timeout = client.get_timeout();
     let mut leader_avoidance_due_at = Instant::now();
+    // Both count since the last success.
+    let (mut failure_count, mut refusing_replicas) = (0, BTreeSet::new());
     loop {
         if scrub_due_at <= Instant::now() {
             follower.archive.scrub_tail()?;
@@ -71,6 +74,7 @@ pub async fn follow_region(
         let client = replicas[index].with_timeout(timeout);
         match follower.run_step(&client).await {
             Ok(Step { is_current, leader }) => {
+                (failure_count, refusing_replicas) = (0, BTreeSet::new());
                 report_event(FollowEvent::Stored(follower.archive.manifest()))?;
                 if leader == Some(index) && leader_avoidance_due_at <= start_time {
                     index = next_index;
@@ -84,6 +88,15 @@ pub async fn follow_region(
                 }
             }
             Err(error) if is_transient(&error) => {
+                failure_count += 1;
+                // Replicas get a new certificate authority one at a time, so each must be tried.
+                if error.downcast_ref().is_some_and(zledger_client::Error::is_certificate_refused) {
+                    refusing_replicas.insert(index);
+                    if failure_count >= replica_count && 2 * refusing_replicas.len() > replica_count
+                    {
+                        return Err(error);
+                    }
+                }
                 report_event(FollowEvent::ReplicaFailed(index, &error))?;
                 // The region may return from a restore, without this head.
                 follower.pending_head = None;

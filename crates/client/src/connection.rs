@@ -22,6 +22,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use crate::Error;
+use crate::tls_alerts::{AlertRecorder, CERTIFICATE_REFUSAL, CertificateAlert};
 
 /// Exceeds the largest lookup, whose details alone can take 64 MiB after JSON escaping.
 const MAX_REPLY_BYTES: usize = 96 << 20;
@@ -38,7 +39,13 @@ const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 16_000.0;
 /// The limit of a handshake, in liveness timeouts. On a slow link it waits behind other data.
 const CONNECT_TIMEOUT_FACTOR: u32 = 16;
 
-type Sender = SendRequest<Full<Bytes>>;
+/// A handle of an open connection.
+#[derive(Clone)]
+pub(crate) struct Sender {
+    requests: SendRequest<Full<Bytes>>,
+    alert: CertificateAlert,
+}
+
 type ConnectResult = Result<Sender, Arc<io::Error>>;
 
 /// Why an attempt has no reply.
@@ -94,6 +101,8 @@ impl Dialer {
         let stream = TcpStream::connect((&*self.server_name.to_str(), port)).await?;
         stream.set_nodelay(true)?;
         let stream = self.tls.connect(self.server_name.clone(), stream).await?;
+        let alert = CertificateAlert::default();
+        let stream = AlertRecorder { stream, alert: alert.clone() };
         let mut builder = Builder::new(TokioExecutor::new());
         builder
             .timer(TokioTimer::new())
@@ -110,11 +119,13 @@ impl Dialer {
                 .keep_alive_interval(timeout / 4)
                 .keep_alive_timeout(timeout + 2 * start_time.elapsed());
         }
-        let (sender, connection) =
-            builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        let (requests, connection) =
+            builder.handshake(TokioIo::new(stream)).await.map_err(|error| {
+                describe_refusal(&alert).map_or_else(|| io::Error::other(error), io::Error::other)
+            })?;
         // The task ends with the connection, and reports its error through pending requests.
         tokio::spawn(connection);
-        Ok(sender)
+        Ok(Sender { requests, alert })
     }
 }
 
@@ -141,12 +152,16 @@ impl Connection {
     /// Sends `request` through `sender`, and returns once the reply's headers have arrived.
     pub async fn send_request(
         &self,
-        mut sender: Sender,
+        Sender { mut requests, alert }: Sender,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, TransportError> {
         let timeout =
             SLOW_STEP_TIMEOUT + compute_slow_upload_duration(request.body().size_hint().lower());
-        self.run_step(timeout, sender.try_send_request(request)).await?.map_err(|error| {
+        self.run_step(timeout, requests.try_send_request(request)).await?.map_err(|error| {
+            // A replica reads no request before it has accepted the certificate.
+            if let Some(cause) = describe_refusal(&alert) {
+                return TransportError::NotSent(cause);
+            }
             let cause = format_error_chain(error.error());
             match error.message() {
                 Some(_) => TransportError::NotSent(cause),
@@ -211,7 +226,7 @@ impl Connection {
         let mut latest = self.attempt.lock();
         let is_usable = |attempt: &&watch::Receiver<Option<ConnectResult>>| match &*attempt.borrow()
         {
-            Some(Ok(sender)) => !sender.is_closed(),
+            Some(Ok(sender)) => !sender.requests.is_closed(),
             Some(Err(_)) => false,
             None => attempt.has_changed().is_ok(),
         };
@@ -230,6 +245,10 @@ impl Connection {
 /// Returns the time that the slowest supported link needs for `byte_count` bytes.
 pub(crate) fn compute_slow_upload_duration(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND)
+}
+
+fn describe_refusal(alert: &CertificateAlert) -> Option<String> {
+    alert.get().map(|alert| format!("{CERTIFICATE_REFUSAL} (TLS alert {alert:?})"))
 }
 
 fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {

@@ -2,6 +2,8 @@
 
 use zledger_api::{Problem, ProblemCode};
 
+use crate::tls_alerts::CERTIFICATE_REFUSAL;
+
 /// Why a call has no result. A write took no effect unless the error is [`Error::OutcomeUnknown`].
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -34,6 +36,11 @@ impl Error {
     /// Returns whether the server refused the request with `code`.
     pub fn has_code(&self, code: ProblemCode) -> bool {
         self.get_problem().is_some_and(|problem| problem.code == code)
+    }
+
+    /// Returns whether the last replica that was tried refused the client's certificate.
+    pub fn is_certificate_refused(&self) -> bool {
+        matches!(self, Self::Unavailable(cause) if cause.contains(CERTIFICATE_REFUSAL))
     }
 
     /// Returns whether the write may have taken effect.

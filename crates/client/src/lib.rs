@@ -53,6 +53,7 @@ mod replies;
 mod retry;
 mod returns;
 mod spreading;
+mod tls_alerts;
 
 pub use activity::{FeedQuery, StatementQuery};
 pub use client::Client;

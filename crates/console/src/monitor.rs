@@ -70,6 +70,7 @@ pub(crate) async fn query_replica(region: &str, client: Client) -> Result<Status
     match client.get_status(region).await {
         Ok(status) if status.region.as_str() == region => Ok(status),
         Ok(status) => Err(format!("the URL leads to region {}; expected {region}", status.region)),
+        Err(error) if error.is_certificate_refused() => Err(format!("{REFUSAL_PREFIX}{error}")),
         Err(Error::Unavailable(cause)) => Err(cause),
         Err(Error::Refused(problem)) if problem.code == ProblemCode::Forbidden => {
             Err(format!("{REFUSAL_PREFIX}{}", problem.detail))
