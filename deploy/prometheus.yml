@@ -17,3 +17,8 @@ scrape_configs:
     # Each replica's API address, as [{"targets": ["HOST:PORT", ...]}].
     file_sd_configs:
       - files: [targets.json]
+
+  # The node exporters whose textfile collectors have the metrics of `zledger backup follow`.
+  - job_name: zledger-backup
+    file_sd_configs:
+      - files: [backup-targets.json]

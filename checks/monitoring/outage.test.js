@@ -235,6 +235,32 @@ test("a healthy ledger shows its regions, latency and conservation", async () =>
   await waitForText("#identity", /operator/);
 });
 
+test("a monitor's console says that it may not read checkpoints", async () => {
+  const { child, url } = await cluster.startConsole("monitor");
+  const monitorPage = await openPage(url);
+  await waitForText("#conservation", /Not checked: this credential may not read/, monitorPage);
+  child.kill();
+  await monitorPage.close();
+});
+
+test("the heads of an idle ledger are current only while its links work", async () => {
+  const idlePage = await openPage("about:blank");
+  let linkMode = "connected";
+  await idlePage.route("**/api/state*", async (route) => {
+    const state = await (await route.fetch()).json();
+    const time = new Date(Date.parse(state.now) - 33_000).toISOString();
+    for (const head of Object.values(state.checkpoints[0].heads)) head.time = time;
+    for (const link of state.overview.links) link.mode = linkMode;
+    await route.fulfill({ json: state });
+  });
+  await idlePage.goto(String(operatorConsole.url));
+  await waitForText("#conservation", /EUR\s+holds.*Figures of\s+fra 33 s ago/s, idlePage);
+  linkMode = "autonomous";
+  await waitForText("#conservation", /EUR\s+stale/, idlePage);
+  await idlePage.unrouteAll({ behavior: "wait" });
+  await idlePage.close();
+});
+
 test("the console refuses other hosts, origins, methods and tokens", async () => {
   const { origin, port, hash } = operatorConsole.url;
   const authorization = `Bearer ${hash.replace("#token=", "")}`;
@@ -519,6 +545,7 @@ test("with all links cut, the conservation is marked as stale", async () => {
   await cluster.sendRequest("bank-3", "va", "/v1/transfers", strandedTransfer);
   await waitForText("#conservation", /EUR\s+stale.*Figures of\s+fra stale: \d+ s ago/s);
   assert.equal(await page.locator("#conservation .good").count(), 0);
+  assert.match(await lookUpTransfer(strandedTransfer.id, ""), /No checkpoint covers this transfer/);
   await saveScreenshot("cut");
 });
 
@@ -543,7 +570,9 @@ test("a region without a quorum blocks its links, and is not searched", async ()
     await cluster.runCommand("status").catch((it) => it.stdout),
     /va -> sg[^\n]* 1 \(stale\) /,
   );
-  assert.match(await lookUpTransfer(strandedTransfer.id, ""), /in fra, sg\..*va did not answer/s);
+  const incompleteResult = await lookUpTransfer(strandedTransfer.id, "");
+  assert.match(incompleteResult, /Search incomplete.*in fra, sg\..*va did not answer/s);
+  assert.doesNotMatch(incompleteResult, /Not found/);
   await saveScreenshot("no-quorum");
   // The message names the timeout that applied.
   const pattern = /va did not answer[^\n]*after 400ms.*Proof verified.*read from fra, sg/s;

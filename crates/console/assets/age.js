@@ -3,7 +3,7 @@
 import { createBadge, createElement } from "./dom.js";
 import { formatDuration } from "./format.js";
 
-/** Polls and checkpoints are about a second apart, and a poll waits up to 3 s for a replica. */
+/** Polls are about a second apart, and a poll waits up to 3 s for a replica. */
 const MAX_CURRENT_AGE_MS = 10_000;
 
 /** The age of some figures. */
@@ -12,11 +12,12 @@ export class Age {
    * @param {string} now
    * @param {string} time When the figures were true.
    * @param {boolean} isSuperseded Whether a later attempt to read them has failed.
+   * @param {number} maxAgeMs The highest age at which they are current.
    */
-  constructor(now, time, isSuperseded = false) {
+  constructor(now, time, isSuperseded = false, maxAgeMs = MAX_CURRENT_AGE_MS) {
     this.milliseconds = Math.max(0, Date.parse(now) - Date.parse(time));
     this.isInFuture = Date.parse(time) - Date.parse(now) > MAX_CURRENT_AGE_MS;
-    this.isStale = isSuperseded || this.isInFuture || this.milliseconds > MAX_CURRENT_AGE_MS;
+    this.isStale = isSuperseded || this.isInFuture || this.milliseconds > maxAgeMs;
   }
 
   createLabel() {

@@ -6,6 +6,22 @@ import { formatAmount, formatCount, formatTime } from "./format.js";
 
 /** @import { State, Totals } from "./types.js" */
 
+/** An idle region publishes a head every 17 s, with the other regions' heads of the round before. */
+const MAX_IDLE_HEAD_AGE_MS = 40_000;
+
+/**
+ * Returns the age of a checkpoint or of one of its heads. The interval of an idle ledger explains it
+ * only while every link is known to work.
+ * @param {State} state
+ * @param {string} time
+ */
+function getCheckpointAge({ now, overview: { links, unknown_links } }, time) {
+  const areLinksWorking =
+    unknown_links.length === 0 &&
+    links.every((link) => link.mode === "connected" && !link.is_stale && !link.blocked_reason);
+  return new Age(now, time, false, areLinksWorking ? MAX_IDLE_HEAD_AGE_MS : undefined);
+}
+
 /** @param {State} state */
 export function renderCheckpoints(state) {
   updateElement("checkpoints", createCheckpointTable(state));
@@ -13,12 +29,13 @@ export function renderCheckpoints(state) {
 }
 
 /** @param {State} state */
-function createCheckpointTable({ now, overview, checkpoints }) {
+function createCheckpointTable(state) {
+  const { overview, checkpoints } = state;
   const names = Object.keys(overview.regions);
   const rows = checkpoints.map(({ number, time, root, heads }, index) => [
     formatCount(number),
     formatTime(time),
-    index === 0 ? new Age(now, time).createLabel() : "",
+    index === 0 ? getCheckpointAge(state, time).createLabel() : "",
     Object.assign(createElement("code", "", `${root.slice(0, 16)}…`), { title: root }),
     ...names.map((name) => formatCount(heads[name]?.height)),
   ]);
@@ -27,8 +44,15 @@ function createCheckpointTable({ now, overview, checkpoints }) {
 }
 
 /** @param {State} state */
-function createConservation({ now, overview, checkpoints: [checkpoint], checkpoint_fault }) {
-  if (!checkpoint) return [createElement("p", "muted", "There is no checkpoint yet.")];
+function createConservation(state) {
+  const { overview, checkpoints, checkpoint_fault, checkpoint_refusal } = state;
+  const [checkpoint] = checkpoints;
+  if (!checkpoint) {
+    const text = checkpoint_refusal
+      ? `Not checked: this credential may not read checkpoints (${checkpoint_refusal}).`
+      : "Not checked: no region has returned a checkpoint.";
+    return [createElement("p", "muted", text)];
+  }
   if (checkpoint.are_totals_withheld) {
     return [createElement("p", "muted", "Not checked: a bank's credential gets no totals.")];
   }
@@ -37,7 +61,7 @@ function createConservation({ now, overview, checkpoints: [checkpoint], checkpoi
   const names = new Set([...Object.keys(overview.regions), ...Object.keys(checkpoint.heads)]);
   const heads = [...names].map((name) => {
     const time = checkpoint.heads[name]?.time;
-    return { name, age: time === undefined ? null : new Age(now, time) };
+    return { name, age: time === undefined ? null : getCheckpointAge(state, time) };
   });
   const isStale = heads.some(({ age }) => age?.isStale ?? true);
   const hasAlarm =

@@ -25,7 +25,7 @@ export function createLookupResult(result) {
   const { matches, errors, searched_regions } = result;
   const isAbsent = matches.length === 0 && searched_regions.length > 0;
   return [
-    ...(isAbsent ? [createNotice("neutral", "Not found", describeAbsence(result))] : []),
+    ...(isAbsent ? [createAbsenceNotice(result)] : []),
     ...(matches.length > 1 ? [createSharedIdNotice(result)] : []),
     ...errors.map((error) => createNotice("warning", "Not searched", error)),
     ...matches.map(({ transfer, proof }) =>
@@ -48,6 +48,16 @@ function createSharedIdNotice({ matches }) {
     "An id is unique only within one bank and source region, so each is a separate transfer.",
     ` Their debit accounts are ${accounts}.`,
   );
+}
+
+/**
+ * A region that was not searched may have the transfer.
+ * @param {LookupResult} result
+ */
+function createAbsenceNotice(result) {
+  return result.errors.length > 0
+    ? createNotice("warning", "Search incomplete", describeAbsence(result))
+    : createNotice("neutral", "Not found", describeAbsence(result));
 }
 
 /** @param {LookupResult} result */

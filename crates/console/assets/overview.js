@@ -186,7 +186,7 @@ function createLinkRow(link, now) {
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
       link.via ? `via ${link.via}` : (link.route ?? MISSING),
-      formatDuration(link.detour_rtt_ms ?? link.rtt_ms),
+      formatRoundTrip(link),
       backlog,
       formatBufferedAmounts(link),
       formatDuration(link.oldest_held_age_ms),
@@ -195,6 +195,15 @@ function createLinkRow(link, now) {
     ]),
     link.observed_at ? age.createLabel() : createBadge("warning", "stale: age unknown"),
   ];
+}
+
+/**
+ * A detour's round trip alone would hide that the direct link is slow.
+ * @param {Link} link
+ */
+function formatRoundTrip({ rtt_ms, detour_rtt_ms }) {
+  const text = formatDuration(detour_rtt_ms ?? rtt_ms);
+  return detour_rtt_ms && rtt_ms ? `${text} (direct ${formatDuration(rtt_ms)})` : text;
 }
 
 /** @param {Link} link */

@@ -11,6 +11,7 @@ export interface State {
   history: Record<string, Point[]>;
   checkpoints: Checkpoint[];
   checkpoint_fault: Notice | null;
+  checkpoint_refusal: string | null;
 }
 
 export interface Overview {

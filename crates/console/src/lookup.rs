@@ -158,6 +158,11 @@ impl TransferFinder {
         let document =
             match self.client.get_proof(&transfer.position.region, id, origin, None).await {
                 Ok(document) => document,
+                Err(error) if error.has_code(ProblemCode::NotFound) => {
+                    let cause = "No checkpoint covers this transfer yet. While the links are up, \
+                                 one does within seconds: look it up again.";
+                    return Verdict::Unavailable { cause: cause.into() };
+                }
                 Err(error) => return Verdict::Unavailable { cause: error.to_string() },
             };
         let queries = self.regions.iter().map(|region| self.read_root(region, document.checkpoint));

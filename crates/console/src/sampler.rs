@@ -35,6 +35,8 @@ pub(crate) struct Observations {
     pub checkpoints: BTreeMap<u64, Checkpoint>,
     /// The first checkpoint that was invalid or differed between regions. It is never cleared.
     pub checkpoint_fault: Option<Notice>,
+    /// Why a region refused the latest request for a checkpoint, such as the credential's role.
+    pub checkpoint_refusal: Option<String>,
 }
 
 impl Observations {
@@ -44,10 +46,13 @@ impl Observations {
             history: History::default(),
             checkpoints: BTreeMap::new(),
             checkpoint_fault: None,
+            checkpoint_refusal: None,
         }
     }
 
     fn record_checkpoint(&mut self, region: &str, reply: CheckpointReply) {
+        let refusal = reply.as_ref().err().filter(|error| error.has_code(ProblemCode::Forbidden));
+        self.checkpoint_refusal = refusal.and_then(|it| Some(it.get_problem()?.detail.clone()));
         let fault = match reply {
             Ok(new) => {
                 let known = self.checkpoints.entry(new.number).or_insert_with(|| new.clone());

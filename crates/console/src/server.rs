@@ -163,6 +163,7 @@ async fn get_state(
         "history": observations.history.select_window(i64::from(query.window_seconds) * 1000),
         "checkpoints": observations.checkpoints.values().rev().collect::<Vec<_>>(),
         "checkpoint_fault": observations.checkpoint_fault,
+        "checkpoint_refusal": observations.checkpoint_refusal,
     });
     Json(document).into_response()
 }

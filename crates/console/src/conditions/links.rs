@@ -179,17 +179,23 @@ fn describe_outage(overview: &Overview, source: &str, destination: &str) -> Stri
     let get_path = |source, destination| {
         find_link(source, destination).map_or(PathState::Unknown, |link| link.path)
     };
-    let ends = [find_link(a, b), find_link(b, a)].into_iter().flatten();
-    let consequence =
-        match ends.filter(|summary| !summary.is_stale).find_map(|end| end.link.via.as_ref()) {
-            Some(via) => format!("transfers take a detour through {via}"),
-            None => "held transfers drain when it recovers".to_owned(),
-        };
+    let mut ends =
+        [find_link(a, b), find_link(b, a)].into_iter().flatten().filter(|it| !it.is_stale);
+    let rtt_ms = ends.clone().filter_map(|end| end.link.rtt_ms).max();
+    let consequence = match ends.find_map(|end| end.link.via.as_ref()) {
+        Some(via) => format!("transfers take a detour through {via}"),
+        None => "held transfers drain when it recovers".to_owned(),
+    };
     let cause = match (get_path(a, b), get_path(b, a)) {
         (PathState::Down, PathState::Down) => "is down in both directions".to_owned(),
         (PathState::Down, _) => format!("is down from {a} to {b}"),
         (_, PathState::Down) => format!("is down from {b} to {a}"),
-        (PathState::Up, PathState::Up) => "carries datagrams, but is not yet stable".into(),
+        (PathState::Up, PathState::Up) => match rtt_ms {
+            Some(rtt_ms) => {
+                format!("has a round trip of {rtt_ms} ms, and is too slow or not yet stable")
+            }
+            None => "carries datagrams, but is not yet stable".into(),
+        },
         _ => "is autonomous, and the leader of one end did not answer".into(),
     };
     format!(

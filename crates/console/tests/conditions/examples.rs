@@ -107,6 +107,8 @@ pub fn list_examples() -> Vec<Example> {
     add(&[link], "is down from va to sg", &with_outage(&silent[1..]));
     add(&[link], "is down in both directions", &with_outage(&silent));
     add(&[link], "not yet stable", &with_outage(&[]));
+    let slow = [("/sg/*/links/va/rtt_ms", json!(900))];
+    add(&[link], "a round trip of 900 ms, and is too slow", &with_outage(&slow));
     let with_drain = |count| {
         [("/sg/*/links/va/mode", json!("reconciling")), ("/sg/*/links/va/buffered_count", count)]
     };
