@@ -97,6 +97,24 @@ async fn flood_of_rejected_transfers_gets_429_while_resends_and_other_banks_pass
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn resent_openings_get_their_recorded_outcomes_at_the_write_limit() {
+    let cluster = start_region(1).await;
+    run_limits_command(&cluster, "set --bank 1 --write-burst 100 --writes-per-second 1").await;
+    let build_openings = |numbers: std::ops::Range<u64>| {
+        Vec::from_iter(numbers.map(|number| OpenAccountRequest {
+            id: format!("sg:1:{number}").as_str().into(),
+            currency: CURRENCY.into(),
+        }))
+    };
+    let bank = cluster.get_client("bank-1").with_retries(false);
+    let open_accounts =
+        async |numbers| bank.open_accounts(&build_openings(numbers), ReceiptMode::default()).await;
+    let first = open_accounts(100..600).await.unwrap();
+    assert_eq!(open_accounts(100..600).await.unwrap().results, first.results);
+    assert_limited(open_accounts(100..601).await, "write_burst");
+}
+
 async fn has_delayed_requests(operator: &Client) -> bool {
     let metrics = operator.send_raw_request("sg", Method::GET, "/metrics", "").await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);

@@ -196,7 +196,10 @@ impl<P: Ports> Service<P> {
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
             {
-                return Err(self.create_limit_error(refusal));
+                let positions = self.find_recorded_openings(bank, &submission.requests).await?;
+                return (positions.filter(|positions| positions.len() == known.len()))
+                    .map(|positions| (positions, true))
+                    .ok_or_else(|| self.create_limit_error(refusal));
             }
             let result =
                 if let Some(refusal) = self.find_limit_refusal(bank, &submission.requests).await? {

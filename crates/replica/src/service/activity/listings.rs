@@ -1,16 +1,21 @@
 //! Listings of transfers, accounts and the audit trail.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::service::{
     AuditRecord, ListItem, ListPage, ListQuery, ListSubject, ServiceError,
 };
-use zledger_types::{Event, Position};
+use zledger_types::{AccountStatus, BankId, Event, Position, Request};
 
 use crate::Ports;
 use crate::activity::{MAX_FOREGROUND_ITEM_COUNT, Match, SearchReader};
 use crate::history::HistoryReader;
 use crate::service::Service;
+
+/// Bounds the work for a bank that has exhausted a limit. The accounts that one batch has opened
+/// need one search.
+const MAX_OPENING_SEARCH_COUNT: usize = 8;
 
 impl<P: Ports> Service<P> {
     /// Reads, linearizably, up to `limit` items that match `query`, from the position `start` on.
@@ -40,6 +45,45 @@ impl<P: Ports> Service<P> {
             next_position = later.items.first().copied().or(later.next_position);
         }
         Ok(ListPage { items, next_position })
+    }
+
+    /// Returns the recorded position of each of `requests`, if all repeat the opening of an account
+    /// that is not closed. An opening has no id by which the lookup of resends could find it.
+    pub(in crate::service) async fn find_recorded_openings(
+        &self,
+        bank: BankId,
+        requests: &[Request],
+    ) -> Result<Option<Vec<Position>>, ServiceError> {
+        let openings = requests.iter().map(|request| match *request {
+            Request::OpenAccount(id, currency) => Some((id, currency)),
+            _ => None,
+        });
+        let Some(openings) = openings.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let accounts = self.read_accounts(openings.iter().map(|&(id, _)| id).collect()).await?;
+        if !accounts.iter().zip(&openings).all(|(account, &(_, currency))| {
+            account
+                .as_ref()
+                .is_some_and(|it| it.currency == currency && it.status != AccountStatus::Closed)
+        }) {
+            return Ok(None);
+        }
+        let find_openings = |account, start, limit| {
+            let (subject, bank) = (ListSubject::Accounts(None), Some(bank));
+            let query =
+                ListQuery { subject, bank, account, reference: None, from_ms: None, to_ms: None };
+            self.search_page(&query, start, limit, |_, found| Ok(found)).map(|(page, _)| page.items)
+        };
+        let mut positions = BTreeMap::new();
+        for _ in 0..MAX_OPENING_SEARCH_COUNT {
+            let Some(&(id, _)) = openings.iter().find(|(id, _)| !positions.contains_key(id)) else {
+                break;
+            };
+            let Some(first) = find_openings(Some(id), None, 1)?.pop() else { break };
+            let page = find_openings(None, Some(first.position), openings.len())?;
+            positions
+                .extend(page.iter().filter_map(|it| Some((it.get_opened_account()?, it.position))));
+        }
+        Ok(openings.iter().map(|(id, _)| positions.get(id).copied()).collect())
     }
 
     /// Finds and describes a page as of one height, and returns that height too.
