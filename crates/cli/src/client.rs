@@ -25,7 +25,7 @@ use zledger_client::{Client, ClientConfig, api::AccountId};
 use zledger_config::{ClusterFile, read_client_identity};
 use zledger_types::{BankId, Principal};
 
-use crate::credential::select_credential;
+use crate::credential::{find_sole_bank, parse_bank, select_credential};
 
 /// How to reach the cluster, and how to print the result.
 #[derive(Args)]
@@ -115,10 +115,12 @@ impl Options {
         self.open_session(&format!("bank-{bank}"))
     }
 
-    /// Returns N if `--credential` is `bank-N` or `bank-N-reader`.
+    /// Returns the bank of `--credential`, or without it the only bank that has a key file.
     fn parse_credential_bank(&self) -> Option<u16> {
-        let number = self.credential.as_ref()?.strip_prefix("bank-")?;
-        number.strip_suffix("-reader").unwrap_or(number).parse().ok()
+        match &self.credential {
+            Some(name) => parse_bank(name),
+            None => find_sole_bank(&self.load_cluster_file().ok()?),
+        }
     }
 
     /// Returns the session of the sending `bank`, by default the credential's, and `region`, by
@@ -129,7 +131,7 @@ impl Options {
         region: Option<String>,
     ) -> Result<(Session, String)> {
         let bank = bank.or_else(|| self.parse_credential_bank());
-        let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
+        let bank = bank.context("name your bank with --bank or --credential bank-NUMBER")?;
         let session = self.open_session(&format!("bank-{bank}"))?;
         let region = match region {
             Some(region) => region,

@@ -12,15 +12,8 @@ pub fn select_credential(
     requested: Option<&str>,
     default: &str,
 ) -> Result<String> {
-    // The client reports an unreadable key, and an unknown name.
-    let is_installed = |name: &str| {
-        cluster.find_credential(name).is_some_and(|it| it.key.try_exists().unwrap_or(true))
-    };
-    let mut installed_names: Vec<_> =
-        cluster.credentials.keys().filter(|name| is_installed(name)).cloned().collect();
-    if installed_names.is_empty() {
-        installed_names = cluster.list_key_names();
-    }
+    let is_installed = |name: &str| has_key_file(cluster, name);
+    let installed_names = list_installed_names(cluster);
     let reader = format!("{default}-reader");
     let name = match (requested, &installed_names[..]) {
         (Some(name), _) => name,
@@ -43,6 +36,29 @@ pub fn select_credential(
     Ok(name.to_owned())
 }
 
+/// The client reports an unreadable key, and an unknown name.
+fn has_key_file(cluster: &ClusterFile, name: &str) -> bool {
+    cluster.find_credential(name).is_some_and(|it| it.key.try_exists().unwrap_or(true))
+}
+
+fn list_installed_names(cluster: &ClusterFile) -> Vec<String> {
+    let names = cluster.credentials.keys().filter(|name| has_key_file(cluster, name));
+    let names = Vec::from_iter(names.cloned());
+    if names.is_empty() { cluster.list_key_names() } else { names }
+}
+
+/// Returns N if `name` is `bank-N` or `bank-N-reader`.
+pub fn parse_bank(name: &str) -> Option<u16> {
+    let number = name.strip_prefix("bank-")?;
+    number.strip_suffix("-reader").unwrap_or(number).parse().ok()
+}
+
+/// Returns the bank to which every credential with a key file belongs.
+pub fn find_sole_bank(cluster: &ClusterFile) -> Option<u16> {
+    let banks = list_installed_names(cluster).into_iter().map(|name| parse_bank(&name));
+    banks.reduce(|first, second| first.filter(|_| first == second))?
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -51,8 +67,12 @@ mod tests {
 
     use super::*;
 
-    /// Selects a credential on a client that has only the keys of `names`.
     fn select_default(names: &[&str], default: &str) -> Option<String> {
+        run_with_keys(names, |cluster| select_credential(cluster, None, default).ok())
+    }
+
+    /// Runs `select` on a client that has only the keys of `names`.
+    fn run_with_keys<T>(names: &[&str], select: impl FnOnce(&ClusterFile) -> T) -> T {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(ClusterFile::FILE_NAME);
         let region = RegionEntry { banks: vec![1, 2], replicas: Vec::new() };
@@ -61,7 +81,16 @@ mod tests {
         for name in names {
             std::fs::write(directory.path().join(format!("credentials/{name}.key")), "").unwrap();
         }
-        select_credential(&ClusterFile::load(&path).unwrap(), None, default).ok()
+        select(&ClusterFile::load(&path).unwrap())
+    }
+
+    #[test]
+    fn sole_bank_is_the_one_that_has_every_installed_key() {
+        assert_eq!(run_with_keys(&["bank-1"], find_sole_bank), Some(1));
+        assert_eq!(run_with_keys(&["bank-17-reader", "bank-17"], find_sole_bank), Some(17));
+        for names in [&[][..], &["bank-1", "bank-2"], &["auditor", "bank-1"]] {
+            assert_eq!(run_with_keys(names, find_sole_bank), None, "{names:?}");
+        }
     }
 
     #[test]

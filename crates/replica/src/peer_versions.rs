@@ -8,6 +8,22 @@ use zledger_types::{MemberSet, ProtocolVersion};
 /// The highest version that each member supports, or `None` if there is no connection with it.
 pub(crate) type MemberVersions = BTreeMap<u8, Option<ProtocolVersion>>;
 
+/// Names a member of `region` that lacks `version`, from the `members` that its leader reports.
+///
+/// The leader reports the version that it has agreed on with each member, which is at most its own.
+/// So the highest is the leader's, and says nothing about another member that has it too.
+pub(crate) fn describe_old_member(
+    members: &MemberVersions,
+    region: &str,
+    version: ProtocolVersion,
+) -> Option<String> {
+    let connected = Vec::from_iter(members.iter().filter_map(|(index, it)| Some(((*it)?, index))));
+    let &(lowest, replica) = connected.iter().min().filter(|(lowest, _)| *lowest < version)?;
+    let is_ambiguous = connected.len() > 1 && connected.iter().all(|it| it.0 == lowest);
+    let subject = if is_ambiguous { "the leader".into() } else { format!("replica {replica}") };
+    Some(format!("{subject} of {region} supports only version {lowest}"))
+}
+
 pub(crate) struct PeerVersions {
     /// By replica index, for the open connections and the replica itself.
     versions: Mutex<BTreeMap<u8, ProtocolVersion>>,
@@ -57,5 +73,25 @@ impl PeerVersions {
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {
         let versions = self.versions.lock();
         set.members.keys().map(|replica| (*replica, versions.get(replica).copied())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_names_only_a_member_that_is_known_to_be_old() {
+        let (old, new) = (Some(ProtocolVersion::V4), Some(ProtocolVersion::V5));
+        for (versions, subject) in [
+            ([old, old, old], Some("the leader")),
+            ([new, old, new], Some("replica 1")),
+            ([None, None, old], Some("replica 2")),
+            ([new, None, new], None),
+        ] {
+            let members = (0..).zip(versions).collect();
+            let expected = subject.map(|it| format!("{it} of fra supports only version 4"));
+            assert_eq!(describe_old_member(&members, "fra", ProtocolVersion::V5), expected);
+        }
     }
 }

@@ -24,6 +24,7 @@ mod detours;
 mod dev_command;
 mod double_rollback;
 mod drain_faults;
+mod error_messages;
 mod failover;
 mod floors;
 mod holds;

@@ -10,6 +10,7 @@ use zledger_types::{AdminAction, ProtocolVersion, RegionId, Request};
 use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
+use crate::peer_versions::describe_old_member;
 
 /// Covers two round trips by way of a third region.
 const VERSION_CALL_TIMEOUT_US: u64 = 2_000_000;
@@ -75,16 +76,11 @@ impl<P: Ports> Service<P> {
                 let cause = format!("{name} is unreachable, or runs a release before 0.3");
                 return Err(ServiceError::Unavailable(name_obstacle(cause)));
             };
-            for (replica, supported) in members {
-                match supported {
-                    Some(supported) if supported < version => {
-                        return Err(ServiceError::Unsupported(name_obstacle(format!(
-                            "replica {replica} of {name} supports only version {supported}"
-                        ))));
-                    }
-                    Some(_) => {}
-                    None => silence = Some(format!("replica {replica} of {name} is unreachable")),
-                }
+            if let Some(cause) = describe_old_member(&members, name, version) {
+                return Err(ServiceError::Unsupported(name_obstacle(cause)));
+            }
+            if let Some((replica, _)) = members.iter().find(|(_, supported)| supported.is_none()) {
+                silence = Some(format!("replica {replica} of {name} is unreachable"));
             }
         }
         silence.map_or(Ok(()), |cause| Err(ServiceError::Unavailable(name_obstacle(cause))))

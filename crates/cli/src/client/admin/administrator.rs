@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
 use zledger_client::Error;
-use zledger_client::api::{AdminAction, AdminRequest, Outcome, OutcomeStatus, Uuid};
+use zledger_client::api::{AdminAction, AdminRequest, Outcome, OutcomeStatus, ProblemCode, Uuid};
 
 use crate::client::output::{
     format_position, format_status, format_table, print_document, resolve_request_id,
@@ -30,7 +30,13 @@ pub struct Administrator {
 #[serde(untagged)]
 pub enum RegionResult<T> {
     Answered(T),
-    Failed { error: String, is_outcome_unknown: bool },
+    Failed {
+        error: String,
+        is_outcome_unknown: bool,
+        /// See [`is_final_refusal`].
+        #[serde(skip)]
+        is_refused: bool,
+    },
 }
 
 #[derive(Serialize)]
@@ -68,6 +74,7 @@ impl Administrator {
             Ok(response) => RegionResult::Answered(response),
             Err(error) => RegionResult::Failed {
                 is_outcome_unknown: error.is_outcome_unknown(),
+                is_refused: is_final_refusal(&error),
                 error: error.to_string(),
             },
         });
@@ -103,11 +110,12 @@ impl Administrator {
         let text = format!("command {id}\n{}", format_table(["REGION", "RESULT"], rows));
         print_document(self.json, &CommandReport { id, regions }, &text)?;
 
-        let (mut failed, mut rejected) = (Vec::new(), Vec::new());
+        let (mut failed, mut refused, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
         for (&region, result) in regions {
             match result {
                 RegionResult::Answered(outcome) if outcome.status == OutcomeStatus::Settled => {}
                 RegionResult::Answered(_) => rejected.push(region),
+                RegionResult::Failed { is_refused: true, .. } => refused.push(region),
                 RegionResult::Failed { .. } => failed.push(region),
             }
         }
@@ -116,6 +124,7 @@ impl Administrator {
             failed.is_empty(),
             "the command is not confirmed in {failed}; repeating it with --id {id} is safe"
         );
+        ensure!(refused.is_empty(), "the command {id} was refused in {}", refused.join(","));
         ensure!(rejected.is_empty(), "the command was rejected in {rejected}");
         Ok(())
     }
@@ -123,12 +132,17 @@ impl Administrator {
 
 /// Fails if a region did not answer a read.
 pub fn require_responses<T>(results: &BTreeMap<&str, RegionResult<T>>) -> Result<()> {
-    for (region, result) in results {
-        if let RegionResult::Failed { error, .. } = result {
-            bail!("cannot read from {region}: {error}");
-        }
-    }
+    let failures = Vec::from_iter(results.iter().filter_map(|(region, result)| match result {
+        RegionResult::Failed { error, .. } => Some(format!("cannot read from {region}: {error}")),
+        RegionResult::Answered(_) => None,
+    }));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
+}
+
+/// Returns whether the same command with the same credential would be refused again.
+pub fn is_final_refusal(error: &Error) -> bool {
+    error.has_code(ProblemCode::Forbidden) || error.has_code(ProblemCode::IdConflict)
 }
 
 fn format_result(result: &RegionResult<Outcome<Uuid>>) -> String {

@@ -8,7 +8,7 @@ use zledger_client::api::{
     DirectoryChange, OutcomeStatus, ProblemCode,
 };
 
-use super::administrator::{Administrator, RegionResult, require_responses};
+use super::administrator::{Administrator, RegionResult, is_final_refusal, require_responses};
 use crate::client::output::{format_status, format_table, print_document, resolve_request_id};
 
 #[derive(Subcommand)]
@@ -139,11 +139,15 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
 async fn apply_in_first_region(administrator: &Administrator, request: AdminRequest) -> Result<()> {
     let session = &administrator.session;
     let region = session.cluster.regions.keys().min().context("the cluster file has no region")?;
-    let outcome = session.client.send_admin_command(region, &request).await.with_context(|| {
-        format!(
-            "the command is not confirmed in {region}; repeating it with --id {} is safe",
-            request.id
-        )
+    let outcome = session.client.send_admin_command(region, &request).await.map_err(|error| {
+        let id = request.id;
+        let summary = match is_final_refusal(&error) {
+            true => format!("the command {id} was refused in {region}"),
+            false => format!(
+                "the command is not confirmed in {region}; repeating it with --id {id} is safe"
+            ),
+        };
+        anyhow::Error::new(error).context(summary)
     })?;
     ensure!(
         outcome.status == OutcomeStatus::Settled,
