@@ -286,7 +286,8 @@ impl Resolver<'_> {
                 false => withhold_payment(
                     ReasonCode::Narrative,
                     "the bank's payments may debit only its home region, which may have this one; \
-                     send it there, with an account of that region",
+                     send it there, with an account of that region. With this debit account, no \
+                     region pays it until the treasury gives the bank the debit scope any",
                 ),
             };
         };

@@ -17,6 +17,29 @@ const REGIONS: [&str; 2] = ["sg", "fra"];
 const PAYER: &str = "sg:1:1";
 const PAYEE: &str = "fra:2:1";
 
+/// Known issue 382.
+#[tokio::test]
+#[should_panic(expected = "the age is that of the cancelled hold")]
+async fn age_of_the_oldest_hold_omits_a_cancelled_one() {
+    let cluster = start_cluster(1, 1000).await;
+    cut_link(&cluster).await;
+    let [cancelled, kept] = [1, 2].map(|amount| build_transfer(PAYER, PAYEE, amount));
+    cluster.send_transfer(&cancelled).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.send_transfer(&kept).await;
+    let read_age_ms = async |counts| {
+        wait_for_value("the status has both holds", async || {
+            let link = cluster.get_link("sg", "fra").await;
+            link.oldest_held_age_ms
+                .filter(|_| (link.buffered_count, link.cancelled_count) == counts)
+        })
+        .await
+    };
+    let earlier_age_ms = read_age_ms((2, 0)).await;
+    cancel(&cluster, cancelled.id).await.unwrap();
+    assert!(read_age_ms((1, 1)).await < earlier_age_ms, "the age is that of the cancelled hold");
+}
+
 #[tokio::test]
 async fn cancelled_and_expired_holds_are_refunded_once_and_never_credited() {
     let cluster = start_cluster(3, 1000).await;
