@@ -144,7 +144,9 @@ impl State {
 
     fn get_disk_allowance(&self) -> u64 {
         let (available_bytes, reserve_bytes) = self.disk_bytes;
+        // The endings' space is an upper bound, so light writers continue as within the reserve.
         compute_allowance(available_bytes.saturating_sub(self.ending_bytes), reserve_bytes)
+            .max(available_bytes.min(reserve_bytes) / RESERVE_DIVISOR)
     }
 
     fn is_low_on_memory(&self) -> bool {

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// A cancelled hold is stored in its cancellation, in its release plan and in that block's results.
+/// A hold is stored in its release plan, and in its cancellation or that block's results. The third
+/// copy covers the indexes.
 const ENDING_COPY_COUNT: u64 = 3;
 /// A start measures at most this many channel batches of each backlog.
 const MAX_SAMPLE_COUNT: u64 = 128;

@@ -165,6 +165,18 @@ fn heaviest_writer_is_refused_first_as_the_disk_fills() {
 }
 
 #[test]
+fn light_writer_continues_while_the_endings_may_need_all_of_the_free_space() {
+    let mut ledger = TestLedger::new();
+    ledger.execute([build_transfers(HEAVY, 0, 10_000), build_transfers(LIGHT, 0, 100)].concat());
+    let (available_bytes, min_available_bytes) = (100_000_000, 4_000_000);
+    let storage = StorageStatus { available_bytes, min_available_bytes, ..Default::default() };
+    ledger.limiter.record_storage(&storage);
+    assert_eq!(ledger.list_limits(), [None, None]);
+    ledger.limiter.record_ending_bytes(2 * available_bytes);
+    assert_eq!(ledger.list_limits(), [Some(Limit::DiskSpace), None]);
+}
+
+#[test]
 fn openings_and_then_transfers_of_the_heaviest_writer_are_refused_as_memory_fills() {
     let mut ledger = TestLedger::new();
     ledger.execute([build_openings(HEAVY, 0..10_000), build_openings(LIGHT, 0..100)].concat());
