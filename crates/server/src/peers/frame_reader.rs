@@ -8,8 +8,9 @@ use tokio::time::Instant;
 
 /// A block has up to 19 MB with details. Release 0.3, which accepts 16 MiB, gets none of those.
 const MAX_FRAME_BYTES: usize = 32 << 20;
-/// Progress means this many further bytes, so a connection below about 2 Mbit/s counts as silent.
-const CHUNK_BYTES: usize = 32 << 10;
+/// Progress means this many further bytes. With the default election timeout, a connection below
+/// 7 to 14 Mbit/s is therefore silent, and a leader whose network has degraded that far is replaced.
+const CHUNK_BYTES: usize = 256 << 10;
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
@@ -69,6 +70,24 @@ mod tests {
         tokio::join!(write, read).1.unwrap();
         assert_eq!(frame, expected);
         report_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frame_at_4_mbit_is_not_reported_within_an_election_timeout() {
+        let (mut writer, mut reader) = tokio::io::duplex(1 << 20);
+        writer.write_u32_le(1 << 20).await.unwrap();
+        let write = async {
+            for _ in 0..30 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                writer.write_all(&[0; 5000]).await.unwrap();
+            }
+        };
+        let mut frame = Vec::new();
+        let read = read_frame_with_progress(&mut reader, &mut frame, |_| panic!("it is progress"));
+        tokio::select! {
+            () = write => {}
+            result = read => panic!("the frame is incomplete: {result:?}"),
+        }
     }
 
     #[tokio::test(start_paused = true)]
