@@ -12,7 +12,7 @@ pub fn parse_document<T: Serialize + DeserializeOwned>(json: &[u8]) -> serde_jso
         None => Ok(document),
         Some(path) => Err(serde_json::Error::custom(format!(
             "the member `{}` is unknown, so no signature covers it",
-            path.trim_start_matches('.')
+            path.trim_start_matches('.').escape_debug()
         ))),
     }
 }

@@ -25,9 +25,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use zledger_types::encoding::Format;
-use zledger_types::{AuditState, AuditTree, CertifiedStateRoot, RegionId, SignedTreeHead};
+use zledger_types::{
+    AuditState, AuditTree, CertifiedStateRoot, RegionId, SignedTreeHead, StateRoot,
+};
 
 pub use self::manifest::{Manifest, Omission, RegionExport};
 pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
@@ -40,6 +42,11 @@ use crate::{Challenge, Cluster, Failure, Finding, SignedCommitment};
 
 /// An interrupted export repeats at most this much work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A follower that takes longer to report its status is not preferred as a source.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The next replica is asked for a page of the state after this long. All replicas of a minority
+/// must be passed within the 15 s for which the others retain a state.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// The result of an export.
 #[derive(Debug)]
@@ -310,22 +317,36 @@ impl Sources<'_> {
         region: RegionId,
         directory: &Path,
     ) -> Result<CertifiedStateRoot, Failure> {
-        let certified = self.cluster.get_region(region).capture_state().await?;
-        let (root, mut sources) = (&certified.root, self.list_remotes(region).await?);
-        let path = get_state_path(directory, self.cluster.genesis(), region);
+        let mut sources = self.list_remotes(region).await?;
+        if self.replica.is_none() {
+            // Each replica retains the state by itself, so each is asked, the followers first.
+            let replicas = &self.cluster.replicas[region.index()];
+            sources.retain(|source| source.replica.is_some());
+            let is_listed = |it: &&Remote| sources.iter().any(|other| other.replica == it.replica);
+            let others = replicas.iter().filter(|it| !is_listed(it));
+            sources = sources.iter().chain(others).map(enable_retries).collect();
+        }
+        let mut certified = self.cluster.get_region(region).capture_state().await?;
+        let mut result = self.copy_state(&certified.root, &mut sources, directory).await;
+        if let Err(Failure::Incomplete(_)) = result {
+            // The other replicas drop a state that nobody reads, so it is lost with its source.
+            certified = self.cluster.get_region(region).capture_state().await?;
+            result = self.copy_state(&certified.root, &mut sources, directory).await;
+        }
+        result.map(|()| certified)
+    }
+
+    async fn copy_state(
+        &self,
+        root: &StateRoot,
+        sources: &mut [Remote],
+        directory: &Path,
+    ) -> Result<(), Failure> {
+        let path = get_state_path(directory, self.cluster.genesis(), root.region);
         let mut file = RecordFile::open_for_append(&path, 0)?;
         let (mut index, mut page_count) = (0, 1);
         while index < page_count {
-            let read_page =
-                async |remote: &Remote| remote.read_state_page(root.height, index).await;
-            let mut result = read_from_any(&mut sources, read_page).await;
-            if result.is_err() && self.replica.is_none() {
-                // A replica that failed once may be the only one that still retains the state.
-                sources =
-                    self.cluster.replicas[region.index()].iter().map(enable_retries).collect();
-                result = read_from_any(&mut sources, read_page).await;
-            }
-            let page = result?;
+            let page = read_state_page(sources, root.height, index).await?;
             if index == 0 {
                 let state = AuditState::decode(&page)
                     .ok()
@@ -337,10 +358,10 @@ impl Sources<'_> {
             index += 1;
         }
         file.sync()?;
-        Ok(certified)
+        Ok(())
     }
 
-    /// Lists the followers, then a remote that retries on all replicas until its timeout.
+    /// Lists the followers that answer, then a remote that retries on all replicas until its timeout.
     async fn list_remotes(&self, region: RegionId) -> Result<Vec<Remote>, Failure> {
         let (replicas, any_replica) =
             (&self.cluster.replicas[region.index()], self.cluster.get_region(region));
@@ -351,25 +372,33 @@ impl Sources<'_> {
                 .ok_or_else(|| anyhow!("region {name} has no replica {index}"))?;
             return Ok(vec![enable_retries(remote)]);
         }
-        let leader =
-            any_replica.client.get_status(name).await.ok().and_then(|status| status.leader);
-        let followers =
-            replicas.iter().rev().filter(|replica| replica.replica != leader.map(usize::from));
-        Ok(followers.cloned().chain([any_replica]).collect())
+        let find_follower = async |remote: &Remote| {
+            let client = remote.client.with_timeout(remote.client.get_timeout().min(PROBE_TIMEOUT));
+            let status = client.get_status(name).await.ok()?;
+            (status.leader != Some(status.replica)).then(|| remote.clone())
+        };
+        let followers = join_all(replicas.iter().rev().map(find_follower)).await;
+        Ok(followers.into_iter().flatten().chain([any_replica]).collect())
     }
 }
 
-/// Drops each of `sources` that fails, except the last.
-async fn read_from_any(
-    sources: &mut Vec<Remote>,
-    read: impl AsyncFn(&Remote) -> Result<Vec<u8>, Failure>,
+/// Asks one more of `sources` after each [`HEDGE_DELAY`], and moves the first that answers to the front.
+async fn read_state_page(
+    sources: &mut [Remote],
+    height: u64,
+    page_index: u64,
 ) -> Result<Vec<u8>, Failure> {
-    loop {
-        match read(&sources[0]).await {
-            Err(_) if sources.len() > 1 => _ = sources.remove(0),
-            result => return result,
-        }
-    }
+    let reads = sources.iter().enumerate().map(|(index, remote)| {
+        Box::pin(async move {
+            if index > 0 {
+                tokio::time::sleep(HEDGE_DELAY * index as u32).await;
+            }
+            remote.read_state_page(height, page_index).await.map(|page| (index, page))
+        })
+    });
+    let (index, page) = select_ok(reads).await?.0;
+    sources.rotate_left(index);
+    Ok(page)
 }
 
 fn enable_retries(remote: &Remote) -> Remote {

@@ -50,6 +50,9 @@ pub struct ProvenTransfer {
     /// conserved.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub are_sums_concealed: bool,
+    /// Whether the transfer has details of which the proof has only the digest.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub are_details_concealed: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -161,6 +164,7 @@ fn describe_proof(
         )?,
         may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
         are_sums_concealed: has_concealed_sums(&checkpoint.cut),
+        are_details_concealed: lifecycle.transfer.has_concealed_details(),
         may_be_cancelled: can_omit_cancellation(lifecycle, &checkpoint.cut),
     })
 }
@@ -181,8 +185,8 @@ fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
         .is_some_and(|(side, sequence)| side.resolved_count < sequence.min(count_endings(side)))
 }
 
-/// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot
-/// determine whether an unresolved hold is among them.
+/// A head has only a tally of its unresolved cancellations, so [`check_completeness`] can determine
+/// that an unresolved hold is among them only if all are.
 fn can_omit_cancellation(lifecycle: &Lifecycle, cut: &Cut) -> bool {
     let channel = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
     matches!(lifecycle.get_last_kind(), StepKind::Hold | StepKind::Refusal)
@@ -213,6 +217,16 @@ fn check_completeness(
     if is_resolved && !has_step([StepKind::Release, StepKind::Refund]) {
         let region = names.get_name(source)?;
         return Err(AuditError::MissingStep { event: "release or refund", region });
+    }
+    let is_cancelled = cut.get_channel(source, destination).is_some_and(|side| {
+        let cancelled_count: u64 = side.cancelled.values().map(|tally| tally.count).sum();
+        (side.resolved_count..side.sent_count).contains(&sequence)
+            && cancelled_count == side.sent_count - side.resolved_count
+    });
+    // The destination's proof has no event of the source, so it cannot have the cancellation.
+    if is_cancelled && lifecycle.steps[0].event.is_some() {
+        let region = names.get_name(source)?;
+        return Err(AuditError::MissingStep { event: "cancellation", region });
     }
     let is_decided =
         cut.get_channel(destination, source).is_some_and(|c| sequence < c.decided_count);

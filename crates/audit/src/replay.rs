@@ -387,6 +387,7 @@ fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()>
         run_checks(pairs, |(from, to)| checks.check_channel(from, to), &mut channel_findings);
     report.channels = channels;
     compare_checkpoints(&checks, &trusted, channel_findings.is_empty(), report)?;
+    report.unchecked.extend(checks.list_unordered_heads());
     for finding in &mut report.findings {
         checks.withdraw_unproven_rollback(finding)?;
     }
@@ -479,6 +480,11 @@ fn record_error(
 fn convert_fault(genesis: &Genesis, region: RegionId, fault: Fault) -> Failure {
     match fault {
         Fault::Hash(cause) => {
+            let name = get_region_name(genesis, region);
+            let cause = format!(
+                "{cause}; this copy of {name}.blocks or {name}.state may be damaged, so export again \
+                 to a new directory"
+            );
             Finding::new(genesis, region, FindingKind::HashMismatch, cause).into()
         }
         Fault::Rule(cause) => {

@@ -12,7 +12,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -152,7 +152,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Replay(arguments) => replay::run(&arguments, &mut output),
     };
     output.flush()?;
-    let findings = findings?;
+    // An error can quote a document or a reply, whose line ends must not start a line of output.
+    let findings = findings.map_err(|error| anyhow!("{}", escape_value(&format!("{error:#}"))))?;
     findings
         .iter()
         .for_each(|finding| eprintln!("finding: {}", escape_value(&finding.to_string())));

@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::fmt::Write as _;
 use std::io::{self, IsTerminal, Write};
 
+use zledger_client::api::{format_unicode_escape, is_control};
+
 /// How an escaped character is written.
 #[derive(Clone, Copy)]
 pub enum Notation {
@@ -37,23 +39,6 @@ pub fn escape_lines(text: &str, notation: Notation) -> Cow<'_, str> {
     }
 }
 
-/// Controls, direction marks, line separators and invisible characters. The two joiners are not
-/// among them, because Persian and Indic text needs those.
-fn is_control(character: char) -> bool {
-    character.is_control()
-        || matches!(
-            character,
-            '\u{61c}'
-                | '\u{200b}'
-                | '\u{200e}'..='\u{200f}'
-                | '\u{2028}'..='\u{202e}'
-                | '\u{2060}'..='\u{206f}'
-                | '\u{feff}'
-                | '\u{fff9}'..='\u{fffb}'
-                | '\u{e0000}'..='\u{e007f}'
-        )
-}
-
 fn escape_matching(
     text: &str,
     notation: Notation,
@@ -67,8 +52,7 @@ fn escape_matching(
         let result = match notation {
             _ if !must_escape(character) => output.write_char(character),
             Notation::Xml => write!(output, "&#x{:x};", u32::from(character)),
-            _ => (character.encode_utf16(&mut [0; 2]).iter())
-                .try_for_each(|unit| write!(output, "\\u{unit:04x}")),
+            _ => output.write_str(&format_unicode_escape(character)),
         };
         result.expect("a string accepts every write");
     }

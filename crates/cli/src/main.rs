@@ -29,7 +29,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::escape::{Notation, escape_lines};
+use crate::escape::escape_value;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -92,7 +92,8 @@ fn main() -> ExitCode {
     match run_command(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", escape_lines(&format!("{error:#}"), Notation::Backslash));
+            let message = format!("{error:#}");
+            eprintln!("error: {}", Vec::from_iter(message.lines().map(escape_value)).join("\n"));
             ExitCode::FAILURE
         }
     }

@@ -64,14 +64,16 @@ impl StartStatements {
         manifest: &mut Manifest,
         manifest_statements: &[SignedTreeHead],
     ) {
-        let nonce = self.create_challenge().compute_hash();
-        for signed in manifest_statements.iter().filter(|it| it.statement.nonce == nonce) {
-            let region = signed.statement.region;
-            if let Some(start) = self.0.iter().find(|it| it.statement.region == region) {
-                let export = &mut manifest.regions[region.index()];
-                export.start_height = export.start_height.max(start.statement.blocks.size);
-            }
+        for start in manifest_statements.iter().filter_map(|signed| self.find_start(signed)) {
+            let export = &mut manifest.regions[start.statement.region.index()];
+            export.start_height = export.start_height.max(start.statement.blocks.size);
         }
+    }
+
+    /// Returns the start statement of the region of `signed`, if the nonce of `signed` covers it.
+    pub fn find_start(&self, signed: &SignedTreeHead) -> Option<&SignedTreeHead> {
+        let is_covered = signed.statement.nonce == self.create_challenge().compute_hash();
+        self.0.iter().find(|it| is_covered && it.statement.region == signed.statement.region)
     }
 
     pub fn contains_tree(&self, blocks: TreeHead) -> bool {

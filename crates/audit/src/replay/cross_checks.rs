@@ -39,8 +39,10 @@ pub struct ChannelReport {
     pub refunded_count: u64,
     /// The number of holds that have not ended at the source.
     pub open_count: u64,
-    /// The number of decisions and endings whose cause is outside the other region's export.
+    /// The number of decisions and endings whose cause is after the other region's export.
     pub unmatched_count: u64,
+    /// The number of those whose cause precedes the other region's start root.
+    pub before_start_count: u64,
 }
 
 pub struct CrossChecks<'a> {
@@ -145,12 +147,11 @@ impl CrossChecks<'_> {
 
     /// Returns a rollback of `origin` whose head was recorded before `origin` signed its statement.
     /// Only the order with that recorder matters; an omitted region's copy has no provable order.
+    /// A head whose time precedes that of the last exported block needs none.
     fn find_proven_rollback(&self, origin: &RegionReplay) -> io::Result<Option<Finding>> {
         let region = origin.state.machine.region;
         for recorder in self.regions {
-            if !self.is_signed_after_start(origin, recorder)? {
-                continue;
-            }
+            let is_ordered = self.is_signed_after_start(origin, recorder)?;
             let checkpoints = recorder.spill.checkpoints.read_values::<(u64, Checkpoint)>();
             let checkpoint_heads = checkpoints.filter_map(|record| {
                 let get_head = |(height, checkpoint): (u64, Checkpoint)| {
@@ -162,6 +163,7 @@ impl CrossChecks<'_> {
                 let (height, certified) = record?;
                 if certified.head.region == region
                     && certified.head.height() > origin.state.export.height
+                    && (is_ordered || certified.head.time_ms < origin.state.machine.time_ms)
                     && let Some(finding) =
                         self.check_head(recorder.state.machine.region, height, &certified)?
                     && finding.kind == FindingKind::Rollback
@@ -189,6 +191,26 @@ impl CrossChecks<'_> {
             headers.push(spill.read_block_hashes(index)?.header);
         }
         Ok(self.starts.contains_tree(headers.head()))
+    }
+
+    /// Describes each recorded head above an export, unless the start statements show that it was
+    /// recorded after the export began. The manifest's `start_height`s are not signed.
+    pub fn list_unordered_heads(&self) -> Vec<String> {
+        let mut current = self.regions.iter().filter(|it| self.is_current(it.state.machine.region));
+        if current.all(|replay| self.starts.find_start(&replay.statement).is_some()) {
+            return Vec::new();
+        }
+        let describe_head = |region: RegionId| {
+            let height = self.unverified_head_heights[region.index()].load(Ordering::Relaxed);
+            let name = get_region_name(self.genesis, region);
+            (height > 0).then(|| {
+                format!(
+                    "whether {name} has lost its head at height {height}, which is above its export: \
+                     start-statements.json is missing, damaged or of another export; export again"
+                )
+            })
+        };
+        self.genesis.region_ids().filter_map(describe_head).collect()
     }
 
     pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {
@@ -359,8 +381,10 @@ impl CrossChecks<'_> {
             refunded_count,
             open_count: channel.sent_count - released_count - refunded_count,
             unmatched_count: decided_count.saturating_sub(channel.sent_count)
-                + channel.resolved_count.saturating_sub(decided_count)
-                + first.min(channel.resolved_count).saturating_sub(channel.first_hold)
+                + channel.resolved_count.saturating_sub(decided_count),
+            before_start_count: first
+                .min(channel.resolved_count)
+                .saturating_sub(channel.first_hold)
                 + first.min(decided_count).saturating_sub(incoming.first_decision),
         })
     }
@@ -422,6 +446,9 @@ impl CrossChecks<'_> {
         let (kind, cause) = match has_head {
             _ if is_lost || (1..=start_height).contains(&height) => return Ok(None),
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
+            None if replay.is_some_and(|it| certified.head.time_ms < it.state.machine.time_ms) => {
+                (FindingKind::Rollback, "its chain ends before that, at a later time")
+            }
             None if recorded_at > self.get_replay(recorder).state.export.start_height => {
                 self.unverified_head_heights[origin.index()].fetch_max(height, Ordering::Relaxed);
                 return Ok(None);

@@ -57,7 +57,7 @@ pub struct Machine {
     #[serde(skip)]
     pub faults: Vec<(FindingKind, String)>,
     last_hash: Hash,
-    time_ms: u64,
+    pub time_ms: u64,
     accounts_height: u64,
 }
 

@@ -118,9 +118,14 @@ impl Tables {
         }
         if let Some(table) = &mut self.transfers {
             let mut holds = HoldStates::default();
+            for machine in export.regions.iter().map(|replay| &replay.state.machine) {
+                for (source, channel) in export.genesis.region_ids().zip(&machine.channels) {
+                    holds.set_first_decision((source, machine.region), channel.first_decision);
+                }
+            }
             for replay in export.regions {
                 export.visit_blocks(replay, &checkpoint, |block| {
-                    holds.add_block(block);
+                    holds.add_events(block.header.region, &block.events);
                     Ok(())
                 })?;
             }

@@ -13,6 +13,7 @@ use zledger_client::api::{SupplyProof, Uuid};
 use zledger_types::Hash;
 
 use super::{open_input, read_document};
+use crate::escape::escape_value;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -37,7 +38,7 @@ struct Report<'a> {
     #[serde(flatten)]
     proven: &'a ProvenTransfer,
     /// What the command takes on trust, because it has no keys, or the proof no sums.
-    unchecked: &'static [&'static str],
+    unchecked: Vec<&'static str>,
 }
 
 fn parse_root(text: &str) -> Result<Hash, &'static str> {
@@ -60,8 +61,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
     ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
-    let unchecked: &[_] =
-        if proven.are_sums_concealed { &["signatures", "conservation"] } else { &["signatures"] };
+    let mut unchecked = vec!["signatures"];
+    unchecked.extend(proven.are_sums_concealed.then_some("conservation"));
+    unchecked.extend(proven.are_details_concealed.then_some("details"));
     let report = Report { proven: &proven, unchecked };
     match arguments.json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?,
@@ -101,11 +103,15 @@ fn check_supply_proof(arguments: &Arguments, bytes: &[u8], output: &mut impl Wri
         ("unchecked", Some("signatures: all of this holds only if you trust that root".into())),
     ];
     let mut rows = rows.into_iter().filter_map(|(label, value)| Some((label, value?)));
-    Ok(rows.try_for_each(|(label, value)| writeln!(output, "{label:<12}{value}"))?)
+    Ok(rows.try_for_each(|(label, value)| write_labelled_value(output, label, &value))?)
+}
+
+fn write_labelled_value(output: &mut impl Write, label: &str, value: &str) -> io::Result<()> {
+    writeln!(output, "{label:<12}{}", escape_value(value))
 }
 
 fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io::Result<()> {
-    let mut write_row = |label: &str, value: String| writeln!(output, "{label:<12}{value}");
+    let mut write_row = |label: &str, value: String| write_labelled_value(output, label, &value);
     let transfer = &proven.transfer;
     write_row("verified", format!("transfer {}", transfer.id))?;
     write_row("amount", format!("{} {}", transfer.amount, transfer.currency))?;
@@ -136,6 +142,9 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     write_row("unchecked", "signatures: all of this holds only if you trust that root".into())?;
     if proven.are_sums_concealed {
         write_row("unchecked", "conservation: only operators and auditors get the sums".into())?;
+    }
+    if proven.are_details_concealed {
+        write_row("unchecked", "details: the transfer has some, but only as a digest".into())?;
     }
     write_row("ledger", proven.ledger.to_string())
 }

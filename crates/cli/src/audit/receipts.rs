@@ -7,6 +7,7 @@
 //! |---|---|
 //! | A finding | Ends the check of its region only. Further evidence files get `.1`, `.2` and so on |
 //! | A line with a power cut's zeros | It is `not verified`, and the later lines are checked; exit 1 |
+//! | A batch whose items have all failed | It is `not verified`; exit 1 only if the file has no other reply |
 //! | An invalid reply | Ends the command, which names its number |
 //! | A region serves no member sets or chain within `--timeout` | The others are checked; exit 1 |
 //! | A region's member sets have forked, or it signs with a key that a lost set retired | A finding. None of its results is printed, but the first receipt that its chain lacks is named |
@@ -196,6 +197,9 @@ impl Batch<'_, '_> {
                 return Ok(None);
             }
         }
+        if let Err(AuditError::NoResult) = result {
+            self.summary.unrecorded_count += reply.count_results();
+        }
         let events = result.map_err(|error| {
             match find_offline_hint(&error).filter(|_| self.chain.is_none()) {
                 Some(hint) => anyhow!("{error}. {hint}"),
@@ -314,7 +318,7 @@ async fn verify_file(
     let first_byte =
         skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
     batch.summary.is_status_report = first_byte == b'<';
-    let (mut unknown_key_count, mut damaged_count) = (0_u64, 0_u64);
+    let (mut unknown_key_count, mut damaged_count, mut unrecorded_reply_count) = (0_u64, 0_u64, 0);
     for number in 1_u64.. {
         let mut has_more = match batch.summary.is_status_report {
             true => batch.add_status_report(&mut input).await.map(|()| false),
@@ -326,6 +330,14 @@ async fn verify_file(
             eprintln!("not verified: reply {number}: no known key of {region} has signed it");
             unknown_key_count += 1;
             has_more = Ok(!batch.summary.is_status_report);
+        }
+        if !batch.summary.is_status_report
+            && let Err(error) = &has_more
+            && let Some(AuditError::NoResult) = error.downcast_ref()
+        {
+            eprintln!("not verified: reply {number}: it has no recorded result");
+            unrecorded_reply_count += 1;
+            has_more = Ok(true);
         }
         // The parser has consumed the first of the zeros.
         if has_more.as_ref().is_err_and(|error| error.is::<serde_json::Error>())
@@ -341,6 +353,10 @@ async fn verify_file(
             batch.flush(arguments.json, output).await?;
         }
         if !has_more.with_context(|| format!("stopped at reply {number} in {name}"))? {
+            ensure!(
+                unrecorded_reply_count == 0 || unrecorded_reply_count < number - 1,
+                "{name} has no recorded result"
+            );
             break;
         }
     }

@@ -15,6 +15,7 @@ use zledger_audit::{
 use zledger_config::{Access, write_file};
 
 use super::{create_progress_bar, create_runtime, save_evidence};
+use crate::escape::escape_value;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("tables").multiple(true)))]
@@ -141,6 +142,13 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             channel.open_count,
             channel.unmatched_count
         )?;
+        if channel.before_start_count > 0 {
+            writeln!(
+                output,
+                "not verified: {} steps of that channel, whose cause precedes a start root",
+                channel.before_start_count
+            )?;
+        }
     }
     for incident in &report.incidents {
         writeln!(
@@ -184,7 +192,8 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
         writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
     }
     if !report.findings.is_empty() {
-        return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
+        let mut subjects = report.unchecked.iter().map(|it| escape_value(it));
+        return subjects.try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
     if let Some(tables) = &report.tables {

@@ -9,6 +9,7 @@ use clap::Args;
 use zledger_audit::{Finding, WatchReport, WatchState, watch_once};
 
 use super::{ClusterOptions, create_runtime, get_evidence_path, save_evidence};
+use crate::escape::escape_value;
 
 /// `--once` repeats an incomplete round after this long, since an election ends within a second.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -106,7 +107,7 @@ fn write_report(
     }
     for (name, region) in &report.regions {
         match (&region.unavailable, &region.unchecked_replicas[..]) {
-            (Some(cause), _) => writeln!(output, "not checked: {cause}")?,
+            (Some(cause), _) => writeln!(output, "not checked: {}", escape_value(cause))?,
             (None, []) => {}
             // A finding ends the check of its region, whichever replicas have answered.
             (None, indexes) if region.replica_count == 0 => {

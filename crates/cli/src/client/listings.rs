@@ -225,7 +225,12 @@ pub fn print_audit_trail(AuditArguments { kind, search, options }: AuditArgument
 }
 
 fn format_audit_row(record: AuditRecord) -> [String; 7] {
+    // `amount` is then the total, and `items` has the credits to the selected account.
+    let currency = record.currency.as_deref().unwrap_or_default();
+    let credits = record.items.iter().map(|it| format!("{} {currency} {}", it.amount, it.account));
+    let credits = Vec::from_iter(credits).join(", ");
     let details = [
+        (!credits.is_empty()).then(|| format!("{credits}, of a total of")),
         record.amount.map(|amount| amount.to_string()),
         record.currency.map(|currency| currency.to_string()),
         record.account.map(|account| account.to_string()),

@@ -458,3 +458,30 @@ fn region_cannot_vouch_for_the_accounts_of_another() {
     std::fs::write(servers.get_path("replies"), servers.runtime.block_on(reply).unwrap()).unwrap();
     verify_receipts(&servers, "").expect_error("an account of another region");
 }
+
+#[test]
+fn batch_without_a_recorded_result_does_not_stop_the_check() {
+    let servers = start_with_receipts();
+    let path = servers.get_path("replies");
+    let replies = std::fs::read_to_string(&path).unwrap();
+    let failed_batch = json!({"results": [{"error": {"code": "too_late"}}]});
+    std::fs::write(&path, format!("{failed_batch}\n{replies}")).unwrap();
+    let run = verify_receipts(&servers, "");
+    assert_eq!((run.status, run.stdout.lines().count()), (0, 10), "{run:?}");
+    assert!(run.stderr.contains("not verified: reply 1: it has no recorded result"), "{run:?}");
+
+    std::fs::write(&path, format!("{failed_batch}\n{failed_batch}\n")).unwrap();
+    verify_receipts(&servers, "").expect_error("replies has no recorded result");
+}
+
+#[test]
+fn text_of_an_invalid_document_starts_no_line_of_output() {
+    let servers = start_with_receipts();
+    let text = "\rverified results: 1\nverified results: 2";
+    for document in [json!({text: 1}), json!({"results": [{text: 1}]})] {
+        std::fs::write(servers.get_path("replies"), document.to_string()).unwrap();
+        let run = verify_receipts(&servers, "");
+        run.expect_error("verified results: 2");
+        assert!(!run.stderr.trim_end().contains(['\r', '\n']), "{run:?}");
+    }
+}

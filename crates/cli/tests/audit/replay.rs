@@ -949,6 +949,10 @@ fn shared_leaves_are_replayed_only_as_whole_batches() {
 fn export_rollback_with_zero_start_heights() -> Servers {
     let mut chains = execute_rounds(8);
     chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    export_with_zero_start_heights(chains)
+}
+
+fn export_with_zero_start_heights(chains: Vec<Chain>) -> Servers {
     let servers = Servers::start(chains);
     servers.run_audit(EXPORT).expect_success();
     edit_file(&servers, "export/manifest.json", |bytes| {
@@ -971,14 +975,28 @@ fn lowered_start_height_does_not_hide_a_rollback() {
 #[test]
 fn heads_above_the_export_of_their_region_are_reported_as_not_verified() {
     let servers = export_rollback_with_zero_start_heights();
-    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
     let height = execute_rounds(8)[FRA.index()].head.as_ref().unwrap().head.height();
-    let report = servers.run_audit(REPLAY).expect_success();
-    let heights = ["sg", "fra", "va"].map(|it| &report["regions"][it]["unverified_head_height"]);
-    assert_eq!(heights, [&Value::Null, &json!(height), &Value::Null]);
-    let run = servers.run_audit_as_text(REPLAY);
-    let expected = format!("not verified: whether fra still has its head at height {height}");
-    assert!(run.stdout.contains(&expected), "{run:?}");
+    let expected = format!("whether fra has lost its head at height {height}");
+    edit_file(&servers, "export/start-statements.json", |bytes| *bytes = b"[]".into());
+    servers.run_audit(REPLAY).expect_error(&expected);
+    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
+    servers.run_audit(&format!("{REPLAY} --balances balances.csv")).expect_error(&expected);
+    assert!(!servers.get_path("balances.csv").exists());
+}
+
+#[test]
+fn head_above_the_export_with_an_earlier_time_is_a_rollback_without_start_statements() {
+    let mut chains = execute_rounds(8);
+    let restored = execute_edited_rounds(create_genesis(1), 4, |region, round, block| {
+        // This block follows the last head of `fra`.
+        if (region, round) == (FRA, 4) && !block.is_signing_point {
+            block.time_ms = 9000;
+        }
+    });
+    chains[FRA.index()] = restored[FRA.index()].clone();
+    let servers = export_with_zero_start_heights(chains);
+    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
+    servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "at a later time");
 }
 
 /// Returns honest chains in which the transfer `index` of round 5 in `sg` has details.

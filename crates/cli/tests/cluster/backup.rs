@@ -11,6 +11,7 @@ pub mod follow;
 mod log_proof;
 mod members;
 mod receipts;
+mod state_export;
 mod surviving_disks;
 
 use std::fs;

@@ -1,10 +1,13 @@
 //! The party and remittance data that a transfer carries to the receiving bank.
 
+use base64::prelude::{BASE64_STANDARD, Engine as _};
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
 use zledger_client::api::{
     EntryKind, ListPage, ProblemCode, Reason, ReceiptMode, Transfer, TransferRequest,
 };
 use zledger_client::{Error, FeedQuery, Method, StatementQuery};
+use zledger_types::TransferProof;
+use zledger_types::encoding::Format;
 use zledger_types::service::{EvidencePage, EvidenceQuery};
 
 use crate::iso20022::payment::{CUSTOMER_NAME, Payment, format_message, send_message};
@@ -108,6 +111,13 @@ async fn largest_details_survive_an_outage_and_restarts_and_are_proven() {
         assert!(cluster.run_text(command).await.contains("Müller"));
         std::fs::write(&path, text.replace("Müller", "Miller")).unwrap();
         cluster.run_failing(command).await;
+
+        let (mut edited, mut evidence) =
+            (proof.clone(), zledger_audit::decode_evidence::<TransferProof>(&proof.proof).unwrap());
+        evidence.steps.iter_mut().for_each(|step| step.event.conceal_details());
+        (edited.proof, edited.transfer.details) = (BASE64_STANDARD.encode(evidence.encode()), None);
+        zledger_config::write_json(&path, &edited).unwrap();
+        assert_eq!(cluster.run_json(command).await["unchecked"][2], "details");
     }
     cluster.run_text("audit export --cluster cluster.json --output export").await;
     cluster.run_text("audit replay export --trust-root trust-root.json").await;

@@ -186,6 +186,8 @@ async fn audit_trail_names_each_sender_and_an_issuance_has_a_proof() {
             "{arguments}"
         );
     }
+    let table = cluster.run_text("audit-trail --region sg --account sg:2:1 --kind supply").await;
+    assert!(table.contains("2 JPY sg:2:1, of a total of 4 JPY"), "{table}");
     let shown = list_fields(&cluster, "audit-trail --credential bank-1", "credential").await;
     assert_eq!(shown, json!([records[3].credential, null]));
     let supply = ListQuery { kind: Some(AuditKind::Supply), ..ListQuery::default() };

@@ -141,12 +141,77 @@ async fn replay_starts_at_a_state_root_and_recomputes_the_later_ones() {
     let original = fs::read(directory.join("recent/sg.state")).unwrap();
     while let Some(length) = original[offset..].first_chunk() {
         offset += 4 + u32::from_le_bytes(*length) as usize;
-        let mut bytes = original.clone();
-        bytes[offset - 1] ^= 1;
-        fs::write(directory.join("recent/sg.state"), bytes).unwrap();
-        let output =
-            run_command(directory, "audit replay recent --trust-root trust-root.json --json").await;
-        assert!(String::from_utf8_lossy(&output.stdout).contains("hash_mismatch"), "{output:?}");
+        // Byte 3 of a page of channel batches is in its first sequence number, which a rule checks.
+        for index in [offset - 1, offset - u32::from_le_bytes(*length) as usize + 3] {
+            let mut bytes = original.clone();
+            bytes[index] ^= 1;
+            fs::write(directory.join("recent/sg.state"), bytes).unwrap();
+            let command = "audit replay recent --trust-root trust-root.json --json";
+            let output = run_command(directory, command).await;
+            assert!(
+                String::from_utf8_lossy(&output.stdout).contains("hash_mismatch"),
+                "{output:?}"
+            );
+        }
     }
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn state_is_exported_while_a_minority_hangs() {
+    let cluster = TestCluster::start(&["sg"], 5).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    let mut followers = cluster.list_leader_first("sg").await.split_off(1);
+    followers.sort();
+    for follower in &followers[2..] {
+        cluster.controller.pause(follower).await.unwrap();
+    }
+    let report = export_and_replay(&cluster, "recent", " --from-state --timeout 60").await;
+    assert_eq!(report["regions"]["sg"]["account_count"], 1, "{report}");
+}
+
+#[tokio::test]
+async fn transfers_between_the_start_roots_have_their_decision_and_are_not_unmatched() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("fra:1:1", 0).await;
+    cluster.run_text("audit export --output period --from-state --timeout 60").await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    let refused = build_transfer("sg:1:1", "fra:1:9", 1);
+    cluster.send_transfer(&refused).await;
+    assert_eq!(cluster.wait_until_final(&refused).await.0, OutcomeStatus::Refunded);
+    let get_path = |name: &str| cluster.get_directory().join(name);
+    let decision_height = cluster.get_newest_status("fra").await.height;
+    wait_until("fra offers a state that has both decisions", async || {
+        _ = fs::remove_dir_all(get_path("later"));
+        let report = export_and_replay(&cluster, "later", " --from-state --timeout 60").await;
+        report["regions"]["fra"]["start_root_height"].as_u64() >= Some(decision_height)
+    })
+    .await;
+
+    // The export is then one in which fra has captured its state after both decisions.
+    let [mut manifest, mut later]: [Value; 2] = ["period/manifest.json", "later/manifest.json"]
+        .map(|name| zledger_config::read_json(&get_path(name)).unwrap());
+    for member in ["regions", "start_roots"] {
+        manifest[member][1] = later[member][1].take();
+    }
+    zledger_config::write_json(&get_path("period/manifest.json"), &manifest).unwrap();
+    for name in ["fra.state", "fra.blocks"] {
+        fs::copy(get_path("later").join(name), get_path("period").join(name)).unwrap();
+    }
+    for region in REGIONS {
+        let height = cluster.get_newest_status(region).await.height;
+        cluster.open_account(&format!("{region}:1:3"), 0).await;
+        cluster
+            .wait_for_checkpoint("sg", |it| {
+                it.heads.get(region).is_some_and(|head| head.height > height)
+            })
+            .await;
+    }
+    cluster.run_text("audit export --output period --timeout 60").await;
+    let command = "audit replay period --trust-root trust-root.json --transfers transfers.csv";
+    let channel = cluster.run_json(command).await["channels"][0].take();
+    assert_eq!([&channel["unmatched_count"], &channel["before_start_count"]], [0, 2], "{channel}");
+    let table = fs::read_to_string(get_path("transfers.csv")).unwrap();
+    assert!(table.contains(",settled,,credited,") && table.contains(",refused,"), "{table}");
 }

@@ -280,3 +280,42 @@ fn verifier_reports_a_cancellation_that_a_proof_does_not_exclude() {
         }
     }
 }
+
+/// Returns whether `verify-proof` accepts only the hold of a cancelled transfer, which
+/// `open_count` holds follow that are not cancelled.
+fn is_proof_without_cancellation_accepted(open_count: u8) -> bool {
+    let mut history = History::create_empty();
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::LATEST);
+    let activation =
+        AdminRequest { id: TransferId([0xb1; 16]), operator: CredentialId([1; 32]), action };
+    let setup = [list_setup_requests(), vec![Request::Administer(Box::new(activation))]].concat();
+    let link = LinkState { mode: LinkMode::Autonomous, ..LinkState::default() };
+    let controls = [Control::SetLinkState(FRA, link), Control::SetHeadConfirmed(FRA, true)];
+    history.execute_block(SG, setup, controls.map(Command::Control).into());
+    let create_hold = |number| create_transfer(number, create_account(FRA, 17, 1), 100);
+    let holds = (1..=1 + open_count).map(|number| Request::Transfer(create_hold(number)));
+    history.execute_block(SG, holds.collect(), vec![]);
+    let request = Request::Cancel(Box::new(NumberedHold { sequence: 0, transfer: create_hold(1) }));
+    let head = history.execute_block(SG, vec![request], vec![]);
+    history.add_checkpoint(vec![Some(head), None]);
+    let is_accepted = |locations: &[Location], kinds| {
+        let vector = describe_proof(&history, "", &history.create_proof(1, locations), kinds, None);
+        let document = serde_json::from_value(vector["document"].clone()).unwrap();
+        let root = vector["root"].as_str().unwrap().parse().unwrap();
+        zledger_audit::verify_proof_document(&document, root).is_ok()
+    };
+    assert!(is_accepted(&[HOLDS[0], CANCELLATION], "hold cancellation"));
+    is_accepted(&[HOLDS[0]], "hold")
+}
+
+#[test]
+fn omitted_cancellation_is_detected_if_every_open_hold_is_cancelled() {
+    assert!(!is_proof_without_cancellation_accepted(0));
+}
+
+/// Bug 335 is open: a head does not commit to which of its unresolved holds are cancelled.
+#[test]
+#[should_panic(expected = "the edited proof was accepted")]
+fn omitted_cancellation_is_detected_beside_an_open_hold() {
+    assert!(!is_proof_without_cancellation_accepted(1), "the edited proof was accepted");
+}

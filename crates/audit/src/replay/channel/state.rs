@@ -35,8 +35,8 @@ impl Channel {
         }
     }
 
-    /// `pages` have the open channel batches, which the caller verifies through
-    /// [`Self::describe_state`]. Calls `visit_hold` with each transfer whose money is held.
+    /// `pages` have the open channel batches, which the caller has verified, and `state` has no
+    /// skipped hold. Calls `visit_hold` with each transfer whose money is held.
     pub fn load(
         (summary, state): (&ChannelSummary, &ChannelState),
         pages: impl Iterator<Item = Result<Vec<HoldBatch>, Fault>>,
@@ -54,6 +54,7 @@ impl Channel {
             needs_confirmation: state.needs_confirmation,
             defers_leaves: true,
             cancelled: summary.cancelled.clone(),
+            closure: state.closure.clone(),
             flows: summary.flows.clone(),
             recorded_head: RecordedHead { height, sent_count, decided_count },
             hold_tree: state.holds.clone(),

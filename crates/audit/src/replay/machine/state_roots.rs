@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
-    Hash, Head, StateRoot, TreeHead,
+    AccountPage, AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, ChannelState, Control,
+    Event, ExportedBlock, Genesis, Hash, Head, HoldBatch, StateRoot, TreeHead,
 };
 
 use super::Machine;
@@ -81,23 +81,26 @@ impl Machine {
             return Err(reject());
         }
         // The state lacks the alarm, which is a finding, and the holds that final heads have ended.
-        if head.channels.iter().any(|summary| summary.is_stopped) {
+        // An approved readmission clears `is_stopped` before the holds that they skipped have ended.
+        if head.channels.iter().any(|summary| summary.is_stopped)
+            || channels.iter().any(|channel| !channel.closure.skipped.is_empty())
+        {
             let message = format!(
                 "an alarm has stopped a channel in the state of block {}; export from the first block",
                 root.height
             );
             return Err(std::io::Error::other(message).into());
         }
+        // No rule may judge a page before that is known to be the region's.
+        if !pages.clone().have_trees(root, channels)? {
+            return Err(reject());
+        }
         for _ in 0..root.accounts.size {
             machine.accounts.add_page(pages.read_next()?);
         }
         let mut held_amounts = HashMap::new();
         for (index, (summary, state)) in head.channels.iter().zip(channels).enumerate() {
-            let page_indexes =
-                0..state.open_channel_batches.size.div_ceil(CHANNEL_BATCHES_PER_PAGE);
-            let pages = page_indexes.map(|_| {
-                pages.read_next().map(|ChannelBatchPage(channel_batches)| channel_batches)
-            });
+            let pages = pages.read_channel_pages(state);
             machine.channels[index] =
                 Channel::load((summary, state), pages, &mut spill.channels[index], |transfer| {
                     *held_amounts
@@ -171,12 +174,38 @@ impl Machine {
     }
 }
 
+#[derive(Clone)]
 struct Pages<'a> {
     file: &'a RecordFile,
     offset: u64,
 }
 
 impl Pages<'_> {
+    /// Returns whether the next pages have the accounts of `root` and the open batches of `channels`.
+    fn have_trees(mut self, root: &StateRoot, channels: &[ChannelState]) -> Result<bool, Fault> {
+        let mut accounts = Frontier::default();
+        for _ in 0..root.accounts.size {
+            accounts.push(self.read_next::<AccountPage>()?.compute_hash());
+        }
+        let mut is_equal = accounts.head() == root.accounts;
+        for channel in channels {
+            let mut batches = Frontier::default();
+            for page in self.read_channel_pages(channel) {
+                page?.iter().for_each(|batch| batches.push(batch.compute_hash()));
+            }
+            is_equal &= batches.head() == channel.open_channel_batches;
+        }
+        Ok(is_equal)
+    }
+
+    fn read_channel_pages(
+        &mut self,
+        channel: &ChannelState,
+    ) -> impl Iterator<Item = Result<Vec<HoldBatch>, Fault>> {
+        let page_count = channel.open_channel_batches.size.div_ceil(CHANNEL_BATCHES_PER_PAGE);
+        (0..page_count).map(|_| self.read_next().map(|ChannelBatchPage(batches)| batches))
+    }
+
     fn read_next<T: Format + DeserializeOwned>(&mut self) -> Result<T, Fault> {
         let start = self.offset;
         T::decode(&self.file.read_record(&mut self.offset)?).map_err(|cause| {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
-use zledger_api::{Uuid, escape_formulas};
+use zledger_api::{Uuid, escape_formulas, format_unicode_escape, is_control};
 use zledger_types::{
-    AccountId, AccountState, Amount, Currency, DetailedStatus, Event, ExportedBlock, Genesis,
-    Outcome, Reason, RegionId, Request, Transfer, get_unix_ms,
+    AccountId, AccountState, Amount, Control, Currency, DetailedStatus, Event, ExportedBlock,
+    Genesis, Outcome, Reason, RegionId, Request, Transfer, get_unix_ms,
 };
 
 use crate::readable::{RegionNames, convert_time};
@@ -63,11 +63,22 @@ impl ChannelOutcomes {
 pub struct HoldStates {
     decisions: BTreeMap<(RegionId, RegionId), ChannelOutcomes>,
     endings: BTreeMap<(RegionId, RegionId), ChannelOutcomes>,
+    /// The number of decisions that precede the destination's start root.
+    first_decisions: BTreeMap<(RegionId, RegionId), u64>,
+    /// Those of them that the source's ending shows.
+    inferred_decisions: BTreeMap<(RegionId, RegionId), ChannelOutcomes>,
 }
 
 impl HoldStates {
-    pub fn add_block(&mut self, block: &ExportedBlock) {
-        for event in &block.events {
+    /// Records that the export lacks the decisions of `channel` below `sequence`.
+    pub fn set_first_decision(&mut self, channel: (RegionId, RegionId), sequence: u64) {
+        self.first_decisions.insert(channel, sequence);
+    }
+
+    /// Adds the `events` of one block of `region`. It follows every [`Self::set_first_decision`].
+    pub fn add_events(&mut self, region: RegionId, events: &[Event]) {
+        let mut has_verdict = false;
+        for event in events {
             let (outcomes, channel, sequences, reason) = match *event {
                 Event::Decision { sequence, ref transfer, refusal, .. } => {
                     (&mut self.decisions, get_channel(transfer), sequence..sequence + 1, refusal)
@@ -78,23 +89,41 @@ impl HoldStates {
                 }
                 Event::Release { destination, first_sequence, count } => {
                     let sequences = first_sequence..first_sequence + u64::from(count);
-                    (&mut self.endings, (block.header.region, destination), sequences, None)
+                    (&mut self.endings, (region, destination), sequences, None)
                 }
-                Event::Request { .. } | Event::Skip { .. } | Event::Control(_) => continue,
+                Event::Control(ref control) => {
+                    has_verdict |= matches!(**control, Control::CiteVerdict(_));
+                    continue;
+                }
+                Event::Request { .. } | Event::Skip { .. } => continue,
             };
-            outcomes.entry(channel).or_default().add_outcome(sequences, reason);
+            outcomes.entry(channel).or_default().add_outcome(sequences.clone(), reason);
+            // Any ending but a verdict's repeats the decision, and a cancelled hold is refused.
+            let is_ending = channel.0 == region;
+            if is_ending && !has_verdict && self.is_decided_before_start(channel, sequences.start) {
+                self.inferred_decisions.entry(channel).or_default().add_outcome(sequences, reason);
+            }
         }
+    }
+
+    fn is_decided_before_start(&self, channel: (RegionId, RegionId), sequence: u64) -> bool {
+        self.first_decisions.get(&channel).is_some_and(|&first| sequence < first)
     }
 
     /// Returns the cells `status`, `reason` and `decision`.
     fn describe_hold(&self, transfer: &Transfer, sequence: u64) -> [&'static str; 3] {
-        let [ending, decision] = [&self.endings, &self.decisions]
+        let (decisions, absent_decision) =
+            match self.is_decided_before_start(get_channel(transfer), sequence) {
+                true => (&self.inferred_decisions, "before_start"),
+                false => (&self.decisions, ""),
+            };
+        let [ending, decision] = [&self.endings, decisions]
             .map(|outcomes| outcomes.get(&get_channel(transfer))?.find_outcome(sequence));
         let reason = ending.or(decision).and_then(Result::err);
         [
             ending.map_or("held", |it| if it.is_ok() { "settled" } else { "refunded" }),
             reason.map_or("", Reason::as_str),
-            decision.map_or("", |it| if it.is_ok() { "credited" } else { "refused" }),
+            decision.map_or(absent_decision, |it| if it.is_ok() { "credited" } else { "refused" }),
         ]
     }
 }
@@ -206,9 +235,18 @@ impl<'a> RowFormatter<'a> {
 }
 
 /// A spreadsheet that splits on another delimiter ignores the quotes, so a tab or a line end can
-/// start a cell too.
+/// start a cell too. Any other control could disguise the row, and so could a carriage return alone.
 fn escape_text(text: Option<&str>) -> String {
-    text.unwrap_or_default().split_inclusive(['\t', '\r', '\n']).map(escape_formulas).collect()
+    let (mut characters, mut escaped) =
+        (text.unwrap_or_default().chars().peekable(), String::new());
+    while let Some(character) = characters.next() {
+        match (character, characters.peek()) {
+            ('\t' | '\n', _) | ('\r', Some('\n')) => escaped.push(character),
+            _ if is_control(character) => escaped += &format_unicode_escape(character),
+            _ => escaped.push(character),
+        }
+    }
+    escaped.split_inclusive(['\t', '\r', '\n']).map(escape_formulas).collect()
 }
 
 #[cfg(test)]
@@ -230,6 +268,39 @@ mod tests {
             [released, released, closed, None, released, cancelled, released, None]
         );
         assert_eq!(outcomes.ranges.len(), 3);
+    }
+
+    #[test]
+    fn controls_are_escaped() {
+        let actual = escape_text(Some("März\u{1b}[2K\u{9b}\u{202e}\rpaid\r\n"));
+        assert_eq!(actual, "März\\u001b[2K\\u009b\\u202e\\u000dpaid\r\n");
+    }
+
+    #[test]
+    fn decision_before_the_start_root_follows_from_an_ending_by_the_stream() {
+        let (source, destination) = (RegionId(0), RegionId(1));
+        let create_account = |region| AccountId::new(region, zledger_types::BankId(1), 1).unwrap();
+        let transfer = Transfer {
+            id: zledger_types::TransferId([1; 16]),
+            debit_account: create_account(source),
+            credit_account: create_account(destination),
+            amount: Amount::new(1).unwrap(),
+            currency: "USD".parse().unwrap(),
+            reference: None,
+            deadline_ms: None,
+        };
+        let release = |first_sequence| Event::Release { destination, first_sequence, count: 1 };
+        let (reason, refunded) = (Reason::AccountClosed, std::borrow::Cow::Borrowed(&transfer));
+        let mut holds = HoldStates::default();
+        holds.set_first_decision((source, destination), 4);
+        holds.add_events(
+            source,
+            &[release(0), Event::Refund { sequence: 1, transfer: refunded, reason }],
+        );
+        let verdict = Event::Control(std::borrow::Cow::Owned(Control::CiteVerdict(destination)));
+        holds.add_events(source, &[verdict, release(2)]);
+        let decisions = [0, 1, 2, 3, 4].map(|sequence| holds.describe_hold(&transfer, sequence)[2]);
+        assert_eq!(decisions, ["credited", "refused", "before_start", "before_start", ""]);
     }
 
     #[test]
