@@ -10,7 +10,7 @@ use zledger_types::{Alarm, AlarmKind, CertifiedHead, Checkpoint, CutError, Genes
 
 use crate::incident::{is_approved_by_survivors, list_epoch_records, list_unapproved_epochs};
 use crate::readable::get_region_name;
-use crate::{Evidence, Finding, FindingKind};
+use crate::{Evidence, Finding, FindingKind, Incident, SignedCommitment};
 
 /// The first finding about the heads of each region in a chain of checkpoints. A region that lost
 /// or forked its member sets causes one that does not name it, because honest regions accept its
@@ -30,9 +30,11 @@ impl CheckpointChain {
     /// Appends `checkpoint`, which the region `source` committed, and returns its new heads. A
     /// head that is uncertified or contradicts the previous one goes to `head_faults`: it stays in
     /// the chain for good, and must not prevent the verification of the later checkpoints.
+    /// A head that one of `incidents` has given up contradicts none, and may have retired keys.
     pub fn append(
         &mut self,
         genesis: &Genesis,
+        incidents: &[Incident],
         source: RegionId,
         checkpoint: Checkpoint,
         head_faults: &mut HeadFaults,
@@ -43,6 +45,10 @@ impl CheckpointChain {
             Box::new(Finding::new(genesis, region, FindingKind::InvalidCheckpoint, detail))
         };
         self.check_link(genesis, &checkpoint).map_err(|cause| reject(source, cause))?;
+        let is_lost = |certified: &Arc<CertifiedHead>| {
+            let head = SignedCommitment::Head(certified.clone());
+            incidents.iter().any(|incident| incident.may_have_lost(genesis, &head))
+        };
         let mut new_heads = Vec::new();
         for (region, certified) in genesis.region_ids().zip(&checkpoint.cut.0) {
             let previous = self.last.as_ref().and_then(|last| last.cut.0[region.index()].as_ref());
@@ -51,7 +57,11 @@ impl CheckpointChain {
             else {
                 continue;
             };
-            if let Err(cause) = certified.verify(genesis) {
+            let result = match is_lost(certified) {
+                true => certified.verify_as_evidence(genesis),
+                false => certified.verify(genesis),
+            };
+            if let Err(cause) = result {
                 let name = get_region_name(genesis, region);
                 let finding = reject(source, format!("has an uncertified head of {name}: {cause}"));
                 // An honest `source` accepts retired keys until it knows the set that retires them.
@@ -62,6 +72,7 @@ impl CheckpointChain {
                     continue;
                 }
             }
+            let previous = previous.filter(|previous| !is_lost(previous) && !is_lost(certified));
             match find_head_fault(genesis, certified, previous) {
                 Some(finding) if finding.kind == FindingKind::InvalidHead => {
                     return Err(finding.into());

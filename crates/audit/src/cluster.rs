@@ -10,7 +10,7 @@ use zledger_client::api::{ProblemCode, ReadmissionRecord};
 use zledger_client::{Client, ClientConfig};
 use zledger_types::{Genesis, Principal, RegionId};
 
-use crate::incident::{lacks_distinct_approvers, list_epoch_records};
+use crate::incident::{ApprovedIncidents, lacks_distinct_approvers, list_epoch_records};
 use crate::readable::get_region_name;
 use crate::remote::Remote;
 use crate::{Failure, Finding, FindingKind, Incident, SignedCommitment};
@@ -82,7 +82,7 @@ impl Cluster {
         if let Err(Failure::Finding(finding)) = &mut result
             && matches!(finding.kind, FindingKind::Fork | FindingKind::Rollback)
         {
-            for incident in self.read_incidents().await {
+            for incident in self.read_incidents().await.incidents {
                 if commitments.iter().any(|it| incident.may_have_lost(&self.genesis, it)) {
                     finding.detail += &format!(". A recorded incident may explain it: {incident}");
                 }
@@ -92,9 +92,10 @@ impl Cluster {
     }
 
     /// Returns the incidents that the certified heads of the regions that answer establish.
-    pub(crate) async fn read_incidents(&self) -> Vec<Incident> {
-        let read_head =
-            async |region| self.get_optional_region(region).read_certified_head().await.ok();
+    pub(crate) async fn read_incidents(&self) -> ApprovedIncidents {
+        let read_head = async |region| {
+            self.get_optional_region(region).read_permitted_head(self.can_read_heads).await.ok()
+        };
         let heads = join_all(self.genesis.region_ids().map(read_head)).await;
         let records = heads.iter().flatten().flat_map(|head| list_epoch_records(&head.head));
         let mut incidents = Incident::list_approved(&self.genesis, records);
@@ -102,7 +103,7 @@ impl Cluster {
             let reads =
                 heads.iter().flatten().map(|it| self.read_readmission_records(it.head.region));
             let Some(records) = Option::<Vec<_>>::from_iter(join_all(reads).await) else {
-                return Vec::new();
+                return ApprovedIncidents::default();
             };
             incidents.retain(|incident| {
                 let approvals = records.iter().flatten().filter(|record| {
@@ -116,7 +117,7 @@ impl Cluster {
                 !lacks_distinct_approvers(&self.genesis, &Vec::from_iter(approvals))
             });
         }
-        incidents
+        ApprovedIncidents { incidents, heads: heads.into_iter().flatten().collect() }
     }
 
     /// A head does not name the credentials of its approvals. Returns no record if this credential

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{AuditTree, Cut, EpochStart, Genesis, Hash, Head, RegionId};
+use zledger_types::{AuditTree, CertifiedHead, Cut, EpochStart, Genesis, Hash, Head, RegionId};
 
 use crate::SignedCommitment;
 use crate::readable::get_region_name;
@@ -21,6 +22,13 @@ pub struct Incident {
     pub base_height: u64,
     /// The root of the headers up to that block.
     pub base_root: Hash,
+}
+
+/// Incidents, with the certified heads that approve them. Those may be concealed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ApprovedIncidents {
+    pub incidents: Vec<Incident>,
+    pub heads: Vec<Arc<CertifiedHead>>,
 }
 
 impl Incident {
@@ -123,9 +131,7 @@ pub(crate) fn is_approved_by_survivors(cut: &Cut, start: &EpochStart) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use zledger_types::{CertifiedHead, ChannelSummary, ReadmissionSummary, TreeHead};
+    use zledger_types::{ChannelSummary, ReadmissionSummary, TreeHead};
 
     use super::*;
 

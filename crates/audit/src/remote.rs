@@ -136,13 +136,34 @@ impl Remote {
         sizes.iter().zip(self.require_count(reply, sizes.len())?).map(verify_proof).collect()
     }
 
-    pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
+    async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
         let reply = self.client.get_certified_head(self.get_region_name()).await;
         let subject = "the certified head";
         let certified: Arc<CertifiedHead> =
             Arc::new(self.decode_value(subject, &self.require_reply(reply)?.head)?);
         self.verify_signed(subject, SignedCommitment::Head(certified.clone())).await?;
         Ok(certified)
+    }
+
+    /// Returns the head in the form that the credential gets: with its sums if it `can_read_heads`.
+    pub async fn read_permitted_head(
+        &self,
+        can_read_heads: bool,
+    ) -> Result<Arc<CertifiedHead>, Failure> {
+        if can_read_heads {
+            return self.read_certified_head().await;
+        }
+        let reply = self.client.get_concealed_head(self.get_region_name()).await;
+        let subject = "the concealed head";
+        let certified: CertifiedHead =
+            self.decode_value(subject, &self.require_reply(reply)?.head)?;
+        self.require_own_region(certified.head.region == self.region)?;
+        if certified.verify_signatures(&self.genesis).is_err() {
+            self.merge_member_sets().await?;
+        }
+        (certified.verify_signatures(&self.genesis))
+            .map_err(|cause| self.reject_reply(subject, cause))?;
+        Ok(Arc::new(certified))
     }
 
     /// Returns the alarms of the replica that answers, and adds its member sets if it has any alarm.

@@ -9,6 +9,7 @@
 //! all. A URL that leads to another region counts as unreachable. A statement that no key of the
 //! trust root signs accuses no region. A compared state whose checkpoints no signature covers is invalid.
 
+mod open_heads;
 mod region;
 mod state;
 
@@ -47,6 +48,10 @@ pub struct WatchReport {
     pub regions: BTreeMap<String, RegionReport>,
     /// Every approved loss of history. Its consequences are no findings.
     pub incidents: Vec<Incident>,
+    /// Those of `incidents` that a compared state precedes, and above whose base it has pins. The
+    /// pins may be of lost blocks, so they were not compared.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub uncompared: Vec<Incident>,
     /// The faults. If there is one, no new checkpoint was pinned.
     pub findings: Vec<Finding>,
 }
@@ -78,23 +83,23 @@ pub async fn watch_once(
     let genesis = cluster.genesis();
     let run_round = async |next| {
         let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-        let (findings, alarms, common_tree) = Default::default();
-        let mut round = Round { cluster, next, regions, findings, alarms, common_tree };
+        let (findings, alarms, common_tree, uncompared) = Default::default();
+        let mut round = Round { cluster, next, regions, findings, alarms, common_tree, uncompared };
         round.run(other_watchers).await;
         round
     };
     let mut round = run_round(state.clone()).await;
-    if round.may_have_new_incident() {
-        let mut adjusted = state.clone();
-        if adjusted.add_incidents(genesis, &cluster.read_incidents().await) {
-            round = run_round(adjusted).await;
-        }
+    if round.may_have_new_incident()
+        && state.add_incidents(genesis, &cluster.read_incidents().await)
+    {
+        round = run_round(state.clone()).await;
     }
     if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
     } else {
         for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
             state.commitments[region.index()].clone_from(&round.next.commitments[region.index()]);
+            state.epochs[region.index()] = round.next.epochs[region.index()];
         }
     }
     round.alarms.into_iter().for_each(|alarm| merge_finding(&mut round.findings, alarm));
@@ -110,7 +115,8 @@ pub async fn watch_once(
         root: tree.root,
         are_heads_withheld: !cluster.can_read_heads,
         regions: regions.collect(),
-        incidents: state.incidents.clone(),
+        incidents: state.approved.incidents.clone(),
+        uncompared: round.uncompared.into_iter().collect(),
         findings: round.findings,
     }
 }
@@ -125,6 +131,8 @@ struct Round<'a> {
     alarms: Vec<Finding>,
     /// Without access to the heads, the smallest tree of checkpoints that a region has signed.
     common_tree: Option<TreeHead>,
+    /// See [`WatchReport::uncompared`].
+    uncompared: BTreeSet<Incident>,
 }
 
 impl<'a> Round<'a> {
@@ -132,7 +140,11 @@ impl<'a> Round<'a> {
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut commitments = self.next.commitments.clone();
         for mut other in other_watchers.iter().cloned() {
-            other.add_incidents(&self.cluster.genesis, &self.next.incidents);
+            for incident in &self.next.approved.incidents {
+                if other.remove_lost_pins(&self.cluster.genesis, incident) {
+                    self.uncompared.insert(incident.clone());
+                }
+            }
             self.findings.extend(other.fork.clone());
             commitments
                 .iter_mut()
@@ -229,15 +241,17 @@ impl<'a> Round<'a> {
     }
 
     fn may_have_new_incident(&self) -> bool {
-        let heads =
-            self.next.commitments.iter().flatten().filter_map(|commitment| match commitment {
-                SignedCommitment::Head(certified) => Some(&certified.head),
-                _ => None,
-            });
+        let heads = self.next.list_heads().map(|certified| &certified.head);
         let approved =
             Incident::list_approved(&self.cluster.genesis, heads.flat_map(list_epoch_records));
+        let (genesis, known) = (&self.cluster.genesis, &self.next.approved.incidents);
+        let is_epoch_unknown = |(region, &epoch): (RegionId, &u32)| {
+            let name = get_region_name(genesis, region);
+            epoch > 0 && !known.iter().any(|it| it.region == name && it.epoch == epoch)
+        };
         !self.findings.is_empty()
-            || approved.iter().any(|incident| !self.next.incidents.contains(incident))
+            || approved.iter().any(|incident| !known.contains(incident))
+            || genesis.region_ids().zip(&self.next.epochs).any(is_epoch_unknown)
     }
 
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
@@ -261,8 +275,10 @@ impl<'a> Round<'a> {
         commitments: &[Vec<SignedCommitment>],
     ) -> Vec<Observation<'a>> {
         let regions = self.cluster.replicas.iter().zip(commitments);
-        let results =
-            join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
+        let can_read_heads = self.cluster.can_read_heads;
+        let reads =
+            regions.map(|(replicas, known)| observe_region(replicas, known, can_read_heads));
+        let results = join_all(reads).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
             let result = result.and_then(|result| result.check_current_keys().map(|()| result));
@@ -271,6 +287,9 @@ impl<'a> Round<'a> {
             report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
             self.next.commitments[region.index()] = observation.list_pins(observation.statement);
+            if let Some(epoch) = observation.epoch {
+                self.next.epochs[region.index()] = epoch;
+            }
             if let Some(finding) = observation.member_set_fork.clone() {
                 merge_finding(&mut self.findings, finding);
             }
@@ -353,15 +372,12 @@ impl<'a> Round<'a> {
         }
         let mut heads = vec![Vec::new(); self.regions.len()];
         for checkpoint in checkpoints {
-            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint, head_faults);
+            let (genesis, incidents) = (&remote.genesis, &self.next.approved.incidents);
+            let new_heads =
+                chain.append(genesis, incidents, remote.region, checkpoint, head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
                 let head = SignedCommitment::Head(certified);
-                if !self
-                    .next
-                    .incidents
-                    .iter()
-                    .any(|incident| incident.may_have_lost(&remote.genesis, &head))
-                {
+                if !incidents.iter().any(|incident| incident.may_have_lost(genesis, &head)) {
                     heads[head.get_region().index()].push(head);
                 }
             }

@@ -14,6 +14,11 @@ impl Client {
         self.read_audit_route(region, "head".into()).await
     }
 
+    /// Reads that head without its sums, which a bank may too.
+    pub async fn get_concealed_head(&self, region: &str) -> Result<CertifiedHead, Error> {
+        self.read_audit_route(region, "head?concealed=true".into()).await
+    }
+
     /// Asks for a signed statement of the region's trees. `nonce` is 32 bytes in hex.
     pub async fn get_statement(&self, region: &str, nonce: &str) -> Result<Statement, Error> {
         self.read_audit_route(region, format!("statement?nonce={nonce}")).await

@@ -55,13 +55,22 @@ impl Head {
     }
 }
 
+impl CertifiedHead {
+    /// Returns the concealed form, for which the signatures are valid too, if the head has a salt.
+    pub fn to_concealed(&self) -> Option<Arc<Self>> {
+        Some(Arc::new(Self {
+            head: self.head.to_concealed()?,
+            signatures: self.signatures.clone(),
+        }))
+    }
+}
+
 impl Cut {
     /// Replaces each head that has a salt by its concealed form.
     pub fn conceal_sums(&mut self) {
         for certified in self.0.iter_mut().flatten() {
-            if let Some(head) = certified.head.to_concealed() {
-                *certified =
-                    Arc::new(CertifiedHead { head, signatures: certified.signatures.clone() });
+            if let Some(concealed) = certified.to_concealed() {
+                *certified = concealed;
             }
         }
     }

@@ -198,6 +198,11 @@ impl CertifiedHead {
     /// head, which any bank has with valid signatures, and whose absent sums would read as zeros.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         self.require_sums()?;
+        self.verify_signatures(genesis)
+    }
+
+    /// Like [`Self::verify`], for a caller that reads no sum, and so accepts a concealed head.
+    pub fn verify_signatures(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         let (region, history) = (self.head.region, genesis.get_member_history());
         let set = history.find_set(region, self.head.height());
         let set = set.ok_or(SignatureError::NoMajority { region })?;
@@ -209,7 +214,12 @@ impl CertifiedHead {
     /// its region. That set gains no power, since it can already sign a false head of its own blocks.
     pub fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         self.require_sums()?;
-        self.verify(genesis).or_else(|error| {
+        self.verify_past_signatures(genesis)
+    }
+
+    /// Like [`Self::verify_as_evidence`], but accepts a concealed head.
+    pub fn verify_past_signatures(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.verify_signatures(genesis).or_else(|error| {
             let (history, digest) = (genesis.get_member_history(), self.head.compute_hash());
             let sets = history.get_chain(self.head.region).iter().map(|endorsed| &endorsed.set);
             let is_signed = (sets.take_while(|set| set.height < self.head.height()))

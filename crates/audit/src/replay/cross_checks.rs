@@ -243,6 +243,7 @@ impl CrossChecks<'_> {
             .map(|region| &self.get_replay(*region).state.machine.roots.start_checkpoints);
         let starts: Vec<_> = starts.collect();
         let earliest = starts.iter().min_by_key(|start| start.tree.size());
+        let incidents = Vec::from_iter(self.incidents.iter().map(|it| it.incident.clone()));
         let mut chain = earliest.map(|&start| start.clone()).unwrap_or_default();
         loop {
             let size = chain.tree.size();
@@ -282,7 +283,8 @@ impl CrossChecks<'_> {
                     .report_checkpoint_fork(checkpoint.number, *source, *other)?
                     .into());
             }
-            let new_heads = chain.append(self.genesis, *source, checkpoint.clone(), head_faults);
+            let new_heads =
+                chain.append(self.genesis, &incidents, *source, checkpoint.clone(), head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
                 copies
                     .iter()

@@ -19,6 +19,8 @@ pub(super) struct Observation<'a> {
     /// It contains the signed commitments, and all that the other replicas showed.
     pub statement: SignedTreeHead,
     pub head: Option<Arc<CertifiedHead>>,
+    /// The epoch of a head that `remote` showed before it signed `statement`, which names none.
+    pub epoch: Option<u32>,
     /// The replicas that signed a statement. Several URLs can lead to one.
     pub signer_indexes: BTreeSet<u8>,
     /// Present if the region served a member set of another one that conflicts with a known set.
@@ -43,11 +45,11 @@ impl Observation<'_> {
 pub(super) async fn observe_region<'a>(
     replicas: &'a [Remote],
     commitments: &[SignedCommitment],
+    can_read_heads: bool,
 ) -> Result<Observation<'a>, Failure> {
+    let observe = |replica| observe_replica(replica, commitments, can_read_heads);
     let (mut observations, mut last_failure) = (Vec::new(), None);
-    for result in
-        join_all(replicas.iter().map(|replica| observe_replica(replica, commitments))).await
-    {
+    for result in join_all(replicas.iter().map(observe)).await {
         match result {
             Ok(observation) => observations.push(observation),
             Err(failure @ Failure::Finding(_)) => return Err(failure),
@@ -100,13 +102,16 @@ async fn update_member_sets(replicas: &[&Remote]) -> Result<Option<Finding>, Fai
 async fn observe_replica<'a>(
     remote: &'a Remote,
     commitments: &[SignedCommitment],
+    can_read_heads: bool,
 ) -> Result<Observation<'a>, Failure> {
     let statement = remote.attest(commitments).await?;
-    let head = match remote.read_certified_head().await {
+    let head = match remote.read_permitted_head(can_read_heads).await {
         Ok(certified) => Some(certified),
         Err(Failure::Incomplete(_)) => None,
         Err(failure) => return Err(failure),
     };
+    let epoch = head.as_ref().map(|certified| certified.head.get_epoch());
+    let head = head.filter(|_| can_read_heads);
     let known_heads = commitments.iter().filter_map(|commitment| match commitment {
         SignedCommitment::Head(certified) => Some(certified),
         _ => None,
@@ -120,6 +125,7 @@ async fn observe_replica<'a>(
         remote,
         statement,
         head,
+        epoch,
         signer_indexes: [statement.signature.replica].into(),
         member_set_fork: None,
     })

@@ -1,19 +1,22 @@
-//! What a watcher has pinned, and its file.
+//! What a watcher has pinned, and its file, which has no sums and so may go to any party.
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
-use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, SignedTreeHead};
+use zledger_types::{AuditTree, CertifiedHead, Checkpoint, Genesis, Hash, SignedTreeHead};
 
+use super::open_heads::OpenHeads;
 use crate::checkpoints::CheckpointChain;
+use crate::incident::{ApprovedIncidents, list_epoch_records};
 use crate::members::{add_member_sets, encode_member_sets, find_fork};
 use crate::readable::{decode_evidence, encode_base64, get_region_name};
 use crate::{Finding, Incident, SignedCommitment};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The history that every later one must extend.
 #[derive(Clone, Debug)]
@@ -24,8 +27,10 @@ pub struct WatchState {
     pub(super) signed_checkpoints: Option<(CheckpointChain, SignedTreeHead)>,
     /// The verified signed commitments of each region.
     pub(super) commitments: Vec<Vec<SignedCommitment>>,
+    /// For each region, an epoch whose chain has the statements in `commitments`.
+    pub(super) epochs: Vec<u32>,
     /// The incidents whose lost blocks were removed from `commitments`.
-    pub(super) incidents: Vec<Incident>,
+    pub(super) approved: ApprovedIncidents,
     /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
     pub(super) fork: Option<Finding>,
 }
@@ -46,6 +51,12 @@ struct StateDocument {
     member_sets: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     incidents: Vec<Incident>,
+    /// The heads that approve `incidents`. Before version 3, only `witnesses` has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    approvals: Vec<String>,
+    /// It omits epoch 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    epochs: BTreeMap<String, u32>,
 }
 
 impl WatchState {
@@ -56,41 +67,78 @@ impl WatchState {
             checkpoints: CheckpointChain::default(),
             signed_checkpoints: None,
             commitments,
-            incidents: Vec::new(),
+            epochs: vec![0; genesis.regions().len()],
+            approved: ApprovedIncidents::default(),
             fork: None,
         }
     }
 
-    /// Unpins what each new one of `incidents` has lost. Returns whether any was new.
-    pub(super) fn add_incidents(&mut self, genesis: &Genesis, incidents: &[Incident]) -> bool {
-        let known_count = self.incidents.len();
-        for incident in incidents {
-            if !self.incidents.contains(incident) {
-                let is_kept =
-                    |commitment: &SignedCommitment| !incident.may_have_lost(genesis, commitment);
-                self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
-                self.signed_checkpoints
-                    .take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
-                self.incidents.push(incident.clone());
+    /// Adds the incidents of `approved`, and unpins what they have lost. Returns whether any was new.
+    pub(super) fn add_incidents(
+        &mut self,
+        genesis: &Genesis,
+        approved: &ApprovedIncidents,
+    ) -> bool {
+        let known_count = self.approved.incidents.len();
+        for incident in &approved.incidents {
+            if !self.approved.incidents.contains(incident) {
+                self.remove_lost_pins(genesis, incident);
+                self.approved.incidents.push(incident.clone());
             }
         }
-        self.incidents.len() > known_count
+        let has_new_incident = self.approved.incidents.len() > known_count;
+        if has_new_incident {
+            self.approved.heads.extend_from_slice(&approved.heads);
+        }
+        has_new_incident
     }
 
-    /// Reads the file at `path` and verifies its signatures, so it may be another party's.
+    /// Unpins what `incident` may have lost, unless that is done. Returns whether it found any.
+    pub(super) fn remove_lost_pins(&mut self, genesis: &Genesis, incident: &Incident) -> bool {
+        if self.approved.incidents.contains(incident) {
+            return false;
+        }
+        let is_kept = |commitment: &SignedCommitment| {
+            let is_of_later_epoch = matches!(commitment, SignedCommitment::Statement(_))
+                && self.epochs[commitment.get_region().index()] >= incident.epoch;
+            is_of_later_epoch || !incident.may_have_lost(genesis, commitment)
+        };
+        let has_lost_pin = !self.commitments.iter().flatten().all(is_kept);
+        self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
+        self.signed_checkpoints
+            .take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
+        has_lost_pin
+    }
+
+    /// Reads the file at `path` and verifies its signatures, so it may be another party's. Without
+    /// `PATH.private`, it keeps only the statements, and the watcher verifies all checkpoints again.
     pub fn load(path: &Path, genesis: &Genesis) -> Result<Self> {
-        Self::verify_document(zledger_config::read_json(path)?, genesis)
+        Self::verify_document(zledger_config::read_json(path)?, &OpenHeads::load(path)?, genesis)
             .with_context(|| format!("the watch state in {} is invalid", path.display()))
     }
 
-    /// Replaces the file at `path` atomically.
+    /// Replaces `PATH.private` and then the file at `path`, each atomically.
     pub fn save(&self, path: &Path, genesis: &Genesis) -> Result<()> {
         let (chain, statement) = self.signed_checkpoints.clone().unzip();
-        let (chain, mut commitments) = (chain.unwrap_or_default(), self.commitments.clone());
+        let (mut chain, mut commitments) = (chain.unwrap_or_default(), self.commitments.clone());
         if let Some(commitment) = statement.map(SignedCommitment::Statement) {
             let pinned = &mut commitments[commitment.get_region().index()];
             pinned.extend((!pinned.contains(&commitment)).then_some(commitment));
         }
+        let mut open_heads = OpenHeads::default();
+        let pinned_heads =
+            commitments.iter_mut().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Head(certified) => Some(certified),
+                _ => None,
+            });
+        let cut = chain.last.iter_mut().flat_map(|last| last.cut.0.iter_mut().flatten());
+        pinned_heads
+            .chain(cut)
+            .for_each(|certified| *certified = open_heads.conceal_head(certified));
+        open_heads.save(path)?;
+        let approvals = (self.approved.heads.iter())
+            .map(|it| encode_base64(&**it.to_concealed().as_ref().unwrap_or(it)));
+        let epochs = genesis.regions().iter().zip(&self.epochs).filter(|(_, epoch)| **epoch > 0);
         let commitments = genesis.region_ids().zip(&commitments).map(|(region, commitments)| {
             let name = get_region_name(genesis, region).to_owned();
             (name, commitments.iter().map(encode_base64).collect())
@@ -103,7 +151,9 @@ impl WatchState {
             last_checkpoint: chain.last.as_ref().map(encode_base64),
             commitments: commitments.collect(),
             member_sets: encode_member_sets(genesis),
-            incidents: self.incidents.clone(),
+            incidents: self.approved.incidents.clone(),
+            approvals: approvals.collect(),
+            epochs: epochs.map(|(region, &epoch)| (region.name.clone(), epoch)).collect(),
         };
         Ok(zledger_config::write_json(path, &document)?)
     }
@@ -116,7 +166,11 @@ impl WatchState {
         heights.max().unwrap_or(0)
     }
 
-    fn verify_document(document: StateDocument, genesis: &Genesis) -> Result<Self> {
+    fn verify_document(
+        document: StateDocument,
+        open_heads: &OpenHeads,
+        genesis: &Genesis,
+    ) -> Result<Self> {
         let StateDocument { version, ledger, .. } = document;
         ensure!(
             (1..=VERSION).contains(&version),
@@ -131,17 +185,68 @@ impl WatchState {
             let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
             return Ok(Self { fork, ..Self::new(genesis) });
         }
-        let mut state = Self { incidents: document.incidents.clone(), ..Self::new(genesis) };
+        let mut state = Self::new(genesis);
         for base64 in document.commitments.values().flatten() {
-            let commitment: SignedCommitment = decode_evidence(base64)?;
-            commitment.verify_as_evidence(genesis)?;
+            let commitment = match decode_evidence(base64)? {
+                SignedCommitment::Head(certified) => {
+                    certified.verify_past_signatures(genesis)?;
+                    // A statement covers it: its own region's, or that of the checkpoints.
+                    let Some(open) = open_heads.find_open_head(&certified) else { continue };
+                    SignedCommitment::Head(open)
+                }
+                commitment => commitment.verify_as_evidence(genesis).map(|()| commitment)?,
+            };
             state.commitments[commitment.get_region().index()].push(commitment);
         }
-        state.signed_checkpoints = state.verify_checkpoints(document)?;
+        for (name, &epoch) in &document.epochs {
+            let region = genesis.find_region(name);
+            let region =
+                region.with_context(|| format!("`epochs` has the unknown region {name:?}"))?;
+            state.epochs[region.index()] = epoch;
+        }
+        state.approved = state.verify_incidents(&document, genesis)?;
+        state.signed_checkpoints = state.verify_checkpoints(document, open_heads)?;
         if let Some((chain, _)) = &state.signed_checkpoints {
             state.checkpoints = chain.clone();
         }
         Ok(state)
+    }
+
+    /// An incident exempts heads from the checks, so the file must prove it. Before version 3, one
+    /// that the pinned heads do not approve is read from the regions again.
+    fn verify_incidents(
+        &self,
+        document: &StateDocument,
+        genesis: &Genesis,
+    ) -> Result<ApprovedIncidents> {
+        let mut heads = Vec::new();
+        for base64 in &document.approvals {
+            let certified: CertifiedHead = decode_evidence(base64)?;
+            certified.verify_past_signatures(genesis)?;
+            heads.push(Arc::new(certified));
+        }
+        if document.version < 3 && !document.incidents.is_empty() {
+            heads.extend(self.list_heads().cloned());
+        }
+        let records = heads.iter().flat_map(|certified| list_epoch_records(&certified.head));
+        let approved = Incident::list_approved(genesis, records);
+        let (incidents, unapproved): (Vec<_>, Vec<_>) =
+            document.incidents.iter().cloned().partition(|it| approved.contains(it));
+        if let Some(Incident { region, epoch, .. }) = unapproved.first() {
+            ensure!(
+                document.version < 3,
+                "`incidents` has epoch {epoch} of {region:?}, which no majority in `approvals` approves"
+            );
+        }
+        Ok(ApprovedIncidents { incidents, heads })
+    }
+
+    /// Iterates over the pinned heads of all regions.
+    pub(super) fn list_heads(&self) -> impl Iterator<Item = &Arc<CertifiedHead>> {
+        self.commitments.iter().flatten().filter_map(|commitment| match commitment {
+            SignedCommitment::Head(certified) => Some(certified),
+            _ => None,
+        })
     }
 
     /// Returns the checkpoints of `document` with the witness that signs them. Nothing proves the
@@ -149,6 +254,7 @@ impl WatchState {
     fn verify_checkpoints(
         &self,
         document: StateDocument,
+        open_heads: &OpenHeads,
     ) -> Result<Option<(CheckpointChain, SignedTreeHead)>> {
         let tree = document.checkpoint_tree.head();
         let statements =
@@ -176,14 +282,15 @@ impl WatchState {
             format!("`last_checkpoint` is not leaf {} of `checkpoint_tree`", tree.size)
         })?;
         chain.push_checkpoint(decode_evidence(&last)?);
-        let has_all_heads = |last: &Checkpoint| {
-            last.cut.0.len() == self.commitments.len()
-                && last.cut.iter().all(|certified| !certified.head.is_concealed())
-        };
+        let has_all_heads = |last: &Checkpoint| last.cut.0.len() == self.commitments.len();
         ensure!(
             chain.tree == document.checkpoint_tree && chain.last.as_ref().is_none_or(has_all_heads),
             "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
         );
+        for certified in chain.last.iter_mut().flat_map(|last| last.cut.0.iter_mut().flatten()) {
+            let Some(open) = open_heads.find_open_head(certified) else { return Ok(None) };
+            *certified = open;
+        }
         Ok(statement.map(|statement| (chain, statement)))
     }
 }

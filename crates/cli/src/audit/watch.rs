@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use zledger_audit::{Finding, WatchReport, WatchState, watch_once};
+use zledger_audit::{Finding, Incident, WatchReport, WatchState, watch_once};
 
 use super::{ClusterOptions, create_runtime, get_evidence_path, save_evidence};
 use crate::escape::escape_value;
@@ -18,7 +18,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// The file of what this watcher has pinned. It is created if it does not exist
+    /// The file of what this watcher has pinned, which others may get. It is created if it does not
+    /// exist, and so is FILE.private
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
     /// Another watcher's state file, which the chains must extend too. May be repeated
@@ -102,6 +103,13 @@ fn write_report(
         )?;
     }
     writeln!(output)?;
+    for Incident { region, epoch, base_height, .. } in &report.uncompared {
+        writeln!(
+            output,
+            "not checked: the pins of {region} above height {base_height} in a compared state, which \
+             precedes its epoch {epoch}"
+        )?;
+    }
     if report.are_heads_withheld {
         writeln!(output, "not checked: the heads in the checkpoints, which a bank may not read")?;
     }

@@ -4,6 +4,7 @@
 //! crate: that must not depend on it.
 
 mod history;
+mod incidents;
 mod readmission;
 mod receipts;
 mod replay;

@@ -27,6 +27,15 @@ use crate::{
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub(crate) struct HeadQuery {
+    /// Whether to conceal the sums, which a head allows from protocol version 4 on.
+    #[serde(default)]
+    concealed: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(crate) struct StatementQuery {
     /// 32 bytes in hex, which the signature covers.
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
@@ -70,18 +79,24 @@ pub(crate) struct StatePageQuery {
 }
 
 /// Reads the region's latest certified head, also while the region is cut off from the others.
-/// A bank may not.
+/// A bank may read only its concealed form.
 #[utoipa::path(
-    get, path = "/v1/audit/head",
+    get, path = "/v1/audit/head", params(HeadQuery),
     responses((status = OK, description = "The head", body = api::CertifiedHead))
 )]
 pub(crate) async fn get_head<B: Backend>(
     State(service): Shared<B>,
     Extension(principal): Caller,
-    _: Query,
+    Query(HeadQuery { concealed }): Query<HeadQuery>,
 ) -> Result<Response> {
-    check_role(principal, Operation::ReadHeads)?;
+    if !concealed {
+        check_role(principal, Operation::ReadHeads)?;
+    }
     let certified = service.backend.read_certified_head().await?;
+    let certified = match certified.to_concealed().filter(|_| concealed) {
+        Some(concealed) => concealed,
+        None => check_role(principal, Operation::ReadHeads).map(|()| certified)?,
+    };
     Ok(encode_json(&service.renderer.render_head(&certified)))
 }
 
