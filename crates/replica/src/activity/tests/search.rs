@@ -301,7 +301,7 @@ fn listing_shows_the_booking_time_by_which_it_selects() {
     let reset_ms = model.block.time_ms / 2;
     model.block.time_ms = LedgerTime { epoch: 1, unix_ms: reset_ms }.pack();
     model.append_block();
-    let to_ms = Some(reset_ms + 100);
+    let to_ms = Some(get_unix_ms(model.block.time_ms) + 1);
     let query = ListQuery { to_ms, ..create_query(ListSubject::Transfers, None) };
     let reader = SearchReader::catch_up(&model.history, || false).unwrap().unwrap();
     let items = reader.find_page(&query, None, 100_000).unwrap().0.items;
