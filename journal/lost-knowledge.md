@@ -46,7 +46,7 @@ knows its own loss, readmissions and declared losses, but not that a peer was re
 
 The first block sets the link's send limit to the holds in the tree. Each leader's gateway keeps it there while an unsent hold has a time at or before the base's, and cancels those.
 
-**Cost.** Every hold that was unsent in the base is refunded, which after a backup from an outage is its whole backlog. Its reason is `cancelled`, so a bank must compare it with its own cancellations.
+**Cost.** Every hold that was unsent in the base is refunded, which after a backup from an outage is its whole backlog. `region recover` [lists them](bugs/bug-457-unlisted-refunds-of-a-restore.md).
 Later holds wait for those refunds.
 
 **Limit.** While the ledger's time stands still at the base's, later holds count as earlier ones, and are refunded too.

@@ -12,6 +12,7 @@ mod check;
 mod copy;
 mod credentials;
 mod follow;
+mod hold_lists;
 mod overlay;
 mod readmission;
 mod recovery;

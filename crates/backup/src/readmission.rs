@@ -26,7 +26,7 @@ use zledger_state::Ledger;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminAction, Command, Control, CredentialId, EndorsedMemberSet, EpochStart, Event, Genesis,
-    Hash, HoldVerdict, LostWrite, MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion,
+    Hash, HoldVerdict, LostWrite, MAX_JUSTIFICATION_BYTES, Outcome, ProtocolVersion,
     ReadmissionRequest, RebuildStep, Receipt, RegionId, Request, TreeHead, is_valid_justification,
 };
 
@@ -34,6 +34,7 @@ use self::peers::{Peers, read_unix_ms};
 use self::preconditions::{check_order, check_preconditions};
 use self::stored_plan::PlanInputs;
 use crate::check::{compare_with_regions, require_no_answer};
+use crate::hold_lists::{ListedHold, ListedRefund};
 use crate::verify::{ExecutedBackup, Selection, execute_backup};
 use crate::{Archive, CheckOptions, Clearance, Progress};
 
@@ -98,38 +99,6 @@ pub struct ReadmissionReport {
     pub unused_receipt_count: usize,
     /// The clearance for the restore.
     pub clearance: Clearance,
-}
-
-/// An item of [`INDETERMINATE_FILE`].
-#[derive(Serialize)]
-struct ListedHold {
-    sequence: u64,
-    id: String,
-    debit_account: String,
-    credit_account: String,
-    amount: String,
-    currency: &'static str,
-}
-
-/// An item of [`REFUNDED_FILE`].
-#[derive(Serialize)]
-struct ListedRefund {
-    #[serde(flatten)]
-    hold: ListedHold,
-    reason: &'static str,
-}
-
-impl ListedHold {
-    fn new(genesis: &Genesis, NumberedHold { sequence, transfer }: &NumberedHold) -> Self {
-        Self {
-            sequence: *sequence,
-            id: transfer.id.to_string(),
-            debit_account: genesis.format_account_id(transfer.debit_account),
-            credit_account: genesis.format_account_id(transfer.credit_account),
-            amount: transfer.currency.format_amount(transfer.amount),
-            currency: transfer.currency.code(),
-        }
-    }
 }
 
 /// Writes the request for a new epoch after the last block of `archive`. Returns it and its path.
@@ -337,10 +306,9 @@ pub async fn prepare_readmission(
     };
     let after = count_items(&backup.ledger);
     let refunds = list_unrequested_refunds(&base_view, &backup.ledger, &backup.outbox)?;
-    let refunds = Vec::from_iter(refunds.into_iter().map(|(hold, reason)| ListedRefund {
-        hold: ListedHold::new(genesis, &hold),
-        reason: reason.as_str(),
-    }));
+    let refunds = Vec::from_iter(
+        refunds.into_iter().map(|(hold, reason)| ListedRefund::new(genesis, &hold, reason)),
+    );
     let refunded_file = archive.directory.join(REFUNDED_FILE);
     write_json(&refunded_file, &refunds)?;
     clearance.execute_restore_block(&mut backup)?;

@@ -1,6 +1,9 @@
 //! Runs a [recovery](zledger_replica::epoch) through the API of a region and of the other regions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -10,18 +13,23 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 use zledger_client::api::ProblemCode;
 use zledger_client::{Client, Error};
+use zledger_config::write_json;
 use zledger_replica::epoch::{
-    CredentialState, PeerEvidence, RecoveryOptions, RecoveryOutcome, RecoveryStep,
-    RecoveryTransport, ReplicaReport, recover_region,
+    CredentialState, EpochRecord, PeerEvidence, RecoveryOptions, RecoveryOutcome, RecoveryStep,
+    RecoveryTransport, ReplicaReport, UnsentHoldPage, UnsentHoldQuery, recover_region,
 };
 use zledger_replica::log_proof::EpochEvidence;
 use zledger_types::encoding::Format;
-use zledger_types::{AdminAction, Genesis, MemberSet, ReadmissionRequest, RegionId, Request};
+use zledger_types::{
+    AdminAction, Genesis, MemberSet, ReadmissionRequest, Reason, RegionId, Request,
+};
 
 use crate::check::PeerRecords;
+use crate::hold_lists::ListedRefund;
 use crate::readmission::parse_request;
 use crate::{CredentialChanges, Progress};
 
+const RECOVERY_PATH: &str = "/v1/admin/recovery";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait for a replica that the operator has named as stopped.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,9 +55,21 @@ pub struct RecoveryReport {
     pub seen_heights: BTreeMap<String, u64>,
     /// The commands of the epoch's first block.
     pub commands: Vec<String>,
+    /// The number of outgoing holds that are refunded although no known request cancelled them, or
+    /// `None` if they could not be listed.
+    pub refunded_count: Option<usize>,
+    /// The file that lists them, if there are any.
+    pub refunded_file: Option<PathBuf>,
+    /// The cause for which they could not be listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refund_listing_error: Option<String>,
 }
 
+/// [`RecoveryReport::refunded_count`] and [`RecoveryReport::refunded_file`].
+type RefundList = (usize, Option<PathBuf>);
+
 struct ApiTransport<'a> {
+    genesis: &'a Genesis,
     region: &'a str,
     region_id: RegionId,
     clients: BTreeMap<u8, Client>,
@@ -57,6 +77,8 @@ struct ApiTransport<'a> {
     errors: BTreeMap<u8, String>,
     peers: Vec<PeerRecords>,
     options: &'a RecoveryOptions,
+    /// Empty unless the epoch starts with a possible loss.
+    refunds: OnceLock<Result<RefundList>>,
 }
 
 impl RecoveryTransport for ApiTransport<'_> {
@@ -72,12 +94,61 @@ impl RecoveryTransport for ApiTransport<'_> {
         let changes = CredentialChanges::find_missing(self.options.operator, state, &lists);
         Ok(changes.map_err(|error| format!("{error:#}"))?.list_actions())
     }
+
+    /// A failure does not stop the recovery, because the region is unavailable until that ends.
+    async fn record_refunds(&self, record: &EpochRecord, source: (u8, &ReplicaReport)) {
+        _ = self.refunds.set(self.store_refunds(record, source).await);
+    }
 }
 
 impl ApiTransport<'_> {
+    async fn send_request(
+        &self,
+        replica: u8,
+        body: Vec<u8>,
+    ) -> Result<impl Deref<Target = [u8]>, Error> {
+        self.clients[&replica]
+            .send_raw_request(self.region, Method::POST, RECOVERY_PATH, body)
+            .await
+    }
+
+    /// Returns the number of holds that the epoch of `record` refunds, and the file that it has
+    /// written if there are any.
+    async fn store_refunds(
+        &self,
+        record: &EpochRecord,
+        (source, _): (u8, &ReplicaReport),
+    ) -> Result<RefundList> {
+        let (height, mut refunds) = (record.start.base.index, Vec::new());
+        for peer in self.genesis.region_ids().filter(|&peer| peer != self.region_id) {
+            let mut next_index = Some(0);
+            while let Some(first_index) = next_index {
+                let query = UnsentHoldQuery { height, peer, first_index };
+                let page =
+                    UnsentHoldPage::decode(&self.send_request(source, query.encode()).await?)?;
+                refunds.extend(
+                    page.holds
+                        .iter()
+                        .map(|hold| ListedRefund::new(self.genesis, hold, Reason::Cancelled)),
+                );
+                next_index = page.next_index;
+            }
+        }
+        if refunds.is_empty() {
+            return Ok((0, None));
+        }
+        let name = format!("refunded-holds-{}-{}.json", self.region, record.get_number());
+        let write_list = |directory: &Path| {
+            let path = std::path::absolute(directory.join(&name))?;
+            write_json(&path, &refunds)?;
+            anyhow::Ok(path)
+        };
+        let path = write_list(Path::new(".")).or_else(|_| write_list(&std::env::temp_dir()))?;
+        Ok((refunds.len(), Some(path)))
+    }
+
     async fn send_step(&self, replica: u8, step: &RecoveryStep) -> Result<ReplicaReport, Error> {
-        let (client, path) = (&self.clients[&replica], "/v1/admin/recovery");
-        let reply = client.send_raw_request(self.region, Method::POST, path, step.encode()).await?;
+        let reply = self.send_request(replica, step.encode()).await?;
         match ReplicaReport::decode(&reply) {
             Ok(report) if report.address == (self.region_id, replica) => Ok(report),
             Ok(_) => Err(Error::InvalidReply("its URL leads to another replica".to_owned())),
@@ -258,9 +329,17 @@ pub async fn run_recovery(
     }
     let seen_heights = evidence.iter().map(|it| (it.region.clone(), it.block_tree.size)).collect();
 
-    let (clients, errors) = Default::default();
-    let mut transport =
-        ApiTransport { region, region_id, clients, errors, peers, options: &options };
+    let (clients, errors, refunds) = Default::default();
+    let mut transport = ApiTransport {
+        genesis,
+        region,
+        region_id,
+        clients,
+        errors,
+        peers,
+        options: &options,
+        refunds,
+    };
     transport.find_replicas(client, replica_urls, report_progress).await?;
     let replicas = BTreeSet::from_iter(transport.clients.keys().copied());
     let time_ms = transport.read_median_time_ms().await;
@@ -280,7 +359,15 @@ pub async fn run_recovery(
         record.requests.iter().filter_map(|it| Request::find_sole_action(std::slice::from_ref(it)));
     let actions = Vec::from_iter(actions);
     require_revocations(&replica.with_retries(true), region, &actions).await?;
+    let (refunded_count, refunded_file, refund_listing_error) = match transport.refunds.get() {
+        None => (Some(0), None, None),
+        Some(Ok((count, path))) => (Some(*count), path.clone(), None),
+        Some(Err(error)) => (None, None, Some(format!("{error:#}"))),
+    };
     Ok(RecoveryReport {
+        refunded_count,
+        refunded_file,
+        refund_listing_error,
         epoch,
         base_height: record.start.base.index,
         source_replica: source,

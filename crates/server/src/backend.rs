@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_http::{Backend, Reply};
-use zledger_replica::epoch::{MAX_STEP_BYTES, RecoveryStep};
+use zledger_replica::epoch::{MAX_STEP_BYTES, RecoveryStep, UnsentHoldQuery};
 use zledger_replica::{Ports, Service};
 use zledger_types::encoding::Format;
 use zledger_types::service::{
@@ -187,6 +187,9 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         step: Vec<u8>,
         sender: CredentialId,
     ) -> Result<Vec<u8>, ServiceError> {
+        if let Ok(query) = UnsentHoldQuery::decode(&step) {
+            return Ok(self.service.list_unsent_holds(query).await?.encode());
+        }
         let step = (RecoveryStep::decode(&step).ok().filter(|_| step.len() <= MAX_STEP_BYTES))
             .ok_or_else(|| ServiceError::Unsupported("the body is no recovery step".to_owned()))?;
         if step.needs_host_consent() && !self.is_recovery_operator(sender) {

@@ -160,6 +160,11 @@ impl Ledger {
         self.cross_region.channels.iter().map(Channel::resolving_index).collect()
     }
 
+    /// Returns the hold batch for `peer` that is not closed yet, and so not in the outbox.
+    pub fn get_open_hold_batch(&self, peer: RegionId) -> &HoldBatch {
+        self.cross_region.channels[peer.index()].get_open_hold_batch()
+    }
+
     /// Iterates over the hashes of the closed hold batches for `peer` that have no leaf yet.
     pub fn list_unsent_hashes(&self, peer: RegionId) -> impl Iterator<Item = Hash> {
         self.cross_region.channels[peer.index()].unsent.channel_batches.iter().map(|it| it.1)

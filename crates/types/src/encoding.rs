@@ -90,6 +90,8 @@ pub enum Tag {
     EpochRecord = 140,
     RecoveryStep = 141,
     ReplicaReport = 142,
+    UnsentHoldQuery = 143,
+    UnsentHoldPage = 144,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

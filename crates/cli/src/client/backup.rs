@@ -211,6 +211,15 @@ impl OperatorBackup {
     }
 }
 
+/// Returns the line of a report about the `count` refunds that the file at `path` lists.
+pub(super) fn format_refunds(count: usize, path: &Path) -> String {
+    format!(
+        "it refunds {count} outgoing holds without their banks' request; give each bank its part \
+         of {}, so that it can pay them again under new ids once they are refunded",
+        path.display()
+    )
+}
+
 fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
     let CredentialChanges { revoked, issued, enforces_listing, activates_version_2, .. } =

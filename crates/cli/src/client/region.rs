@@ -93,6 +93,12 @@ pub fn run(Arguments { command: Command::Recover(arguments), options }: Argument
             }
         }
     }
+    if let Some(cause) = &report.refund_listing_error {
+        eprintln!(
+            "warning: the outgoing holds that the recovery refunds were not listed, so each bank \
+             must check its own (docs/operators/recovery.md): {cause}"
+        );
+    }
     if arguments.resume_local_writes {
         eprintln!(
             "warning: money whose debit the region has lost can now be spent again, unless its \
@@ -117,5 +123,7 @@ fn format_report(region: &str, report: &RecoveryReport) -> String {
     let losses = report.losses.iter().map(|loss| format!("accepted loss: {loss}"));
     let commands = report.commands.iter().map(|command| format!("the first block {command}"));
     let lines = [summary, verdict.to_owned()].into_iter().chain(peers).chain(losses);
-    Vec::from_iter(lines.chain(commands)).join("\n")
+    let refunds = report.refunded_count.zip(report.refunded_file.as_deref());
+    let refunds = refunds.map(|(count, path)| super::backup::format_refunds(count, path));
+    Vec::from_iter(lines.chain(commands).chain(refunds)).join("\n")
 }

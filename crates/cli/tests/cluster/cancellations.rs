@@ -304,6 +304,43 @@ async fn hold_whose_cancellation_a_restore_has_lost_is_not_credited_beside_its_r
     assert_eq!(cluster.get_balances(PAYEE).await, (10, 0));
 }
 
+/// The backlog fills a closed channel batch, and continues in the open one.
+#[tokio::test]
+async fn recovery_lists_exactly_the_holds_that_it_refunds() {
+    let cluster = start_cluster(1, 1000).await;
+    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.heads.contains_key("sg")).await;
+    let settled = build_transfer(PAYER, PAYEE, 7);
+    cluster.send_transfer(&settled).await;
+    assert_eq!(cluster.wait_until_final(&settled).await, (Settled, None));
+    cut_link(&cluster).await;
+    let mut backlog = Vec::from_iter((0..300).map(|_| build_transfer(PAYER, PAYEE, 1)));
+    for transfer in &backlog {
+        cluster.send_transfer(transfer).await;
+    }
+    let cancelled = backlog.remove(5);
+    cancel(&cluster, cancelled.id).await.unwrap();
+    crate::backup::back_up(&cluster).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    let report = crate::backup::restore_and_recover(&cluster, "backup", &replicas).await;
+    assert_eq!(report["refunded_count"], backlog.len(), "{report}");
+    let path = report["refunded_file"].as_str().unwrap();
+    assert!(path.ends_with("/refunded-holds-sg-1.json"), "{path}");
+    let items: Vec<serde_json::Value> = zledger_config::read_json(path.as_ref()).unwrap();
+    let select_fields =
+        |item: &serde_json::Value| json!([item["id"], item["debit_account"], item["reason"]]);
+    let expected = backlog.iter().map(|transfer| json!([transfer.id, PAYER, "cancelled"]));
+    assert_eq!(Vec::from_iter(items.iter().map(select_fields)), Vec::from_iter(expected));
+
+    cluster.controller.heal(None, false).await.unwrap();
+    for transfer in &backlog {
+        assert_eq!(cluster.wait_until_final(transfer).await, (Refunded, Some(Reason::Cancelled)));
+    }
+    assert_eq!(cluster.wait_until_final(&cancelled).await, (Refunded, Some(Reason::Cancelled)));
+    assert_eq!(cluster.get_balances(PAYER).await, (993, 0));
+    cluster.check_invariants().await;
+}
+
 async fn start_cluster(replica_count: u8, balance: u64) -> TestCluster {
     let cluster = TestCluster::start_with_options(&REGIONS, replica_count, |options| {
         options.link_settings.silence_timeout_ms = 1500;

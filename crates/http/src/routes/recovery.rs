@@ -20,11 +20,11 @@ use crate::{
 #[utoipa::path(
     post, path = "/v1/admin/recovery",
     request_body(
-        description = "An encoded `RecoveryStep`",
+        description = "An encoded `RecoveryStep` or `UnsentHoldQuery`",
         content_type = "application/octet-stream"
     ),
     responses((
-        status = OK, description = "An encoded `ReplicaReport`",
+        status = OK, description = "An encoded `ReplicaReport` or `UnsentHoldPage`",
         content_type = "application/octet-stream"
     ))
 )]

@@ -35,6 +35,16 @@ pub trait RecoveryTransport {
     fn list_lost_commands(&self, _state: &CredentialState) -> Result<Vec<AdminAction>, String> {
         Ok(Vec::new())
     }
+
+    /// Called before the epoch of `record` starts with a possible loss, while its base is the end of
+    /// the sealed log of `source`. Once it has started, the state no longer shows what it refunds.
+    fn record_refunds(
+        &self,
+        _record: &EpochRecord,
+        _source: (u8, &ReplicaReport),
+    ) -> impl Future<Output = ()> {
+        async {}
+    }
 }
 
 /// The part of a region's settings that decides which credentials are valid.
@@ -149,6 +159,9 @@ pub async fn recover_region(
     }
 
     let record = create_record(transport, id, &plan, &reports, options).map_err(add_remedy)?;
+    if record.start.may_lack_commits {
+        transport.record_refunds(&record, (plan.selection.source, &plan.source)).await;
+    }
     let replicas = start_replicas(transport, &record, &plan).await.map_err(add_remedy)?;
     let losses = [plan.findings.host_losses, plan.findings.peer_losses].concat();
     Ok(RecoveryOutcome { record, source: plan.selection.source, replicas, losses })

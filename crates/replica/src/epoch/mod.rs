@@ -7,6 +7,7 @@
 mod comparison;
 mod coordinator;
 mod loss;
+mod unsent_holds;
 
 use std::io;
 
@@ -16,6 +17,7 @@ pub use coordinator::{
 };
 pub(crate) use loss::find_last_loss;
 use serde::{Deserialize, Serialize};
+pub use unsent_holds::{UnsentHoldPage, UnsentHoldQuery};
 use zledger_consensus::{EpochStart, LogReport, get_epoch_number};
 use zledger_merkle::hash_leaf;
 use zledger_storage::Disk;

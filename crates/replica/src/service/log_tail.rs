@@ -12,6 +12,7 @@ use zledger_types::view::RegionView;
 use zledger_types::{RegionId, Stream, TreeHead};
 
 use super::Service;
+use crate::epoch::{UnsentHoldPage, UnsentHoldQuery};
 use crate::history::{History, decode_block};
 use crate::{ExecutorInput, Ports};
 
@@ -54,6 +55,39 @@ impl Outbox for OverlayOutbox<'_> {
 impl<P: Ports> Service<P> {
     /// Executes the stored log up to `last_height`, and changes nothing.
     pub(super) async fn execute_log_tail(&self, last_height: u64) -> Result<LogTail, ServiceError> {
+        self.read_log_tail(last_height, |ledger, _, trees| {
+            Ok(LogTail { trees, view: ledger.get_view() })
+        })
+        .await
+    }
+
+    /// Answers `query` from the state at its height, which may be uncommitted.
+    pub async fn list_unsent_holds(
+        &self,
+        query: UnsentHoldQuery,
+    ) -> Result<UnsentHoldPage, ServiceError> {
+        let UnsentHoldQuery { height, peer, .. } = query;
+        if !self.context.genesis.region_ids().any(|region| region == peer) {
+            return Err(ServiceError::Unsupported(format!("the ledger has no region {peer}")));
+        }
+        let last_height = height.min(self.context.history.log.get_last_index());
+        let page = self.read_log_tail(last_height, |ledger, outbox, _| {
+            (ledger.height() == height).then(|| query.read_page(ledger, outbox)).transpose()
+        });
+        page.await?.ok_or_else(|| {
+            ServiceError::Unsupported(format!(
+                "height {height} is below the executed height, or above the stored log"
+            ))
+        })
+    }
+
+    /// Executes the stored log up to `last_height` on a copy of the state. Passes that copy, its
+    /// outbox and [`LogTail::trees`] to `read`.
+    async fn read_log_tail<T: Send>(
+        &self,
+        last_height: u64,
+        read: impl FnOnce(&Ledger, &dyn Outbox, BTreeMap<u64, TreeHead>) -> io::Result<T> + Send,
+    ) -> Result<T, ServiceError> {
         let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
         self.ports.send(ExecutorInput::LargeQuery(Box::new(move |ledger: &Ledger| {
             let streams = (context.genesis.region_ids())
@@ -77,7 +111,7 @@ impl<P: Ports> Service<P> {
                     trees.insert(entry.index, ledger.get_block_tree());
                 }
             }
-            Ok(LogTail { trees, view: ledger.get_view() })
+            read(&ledger, &outbox, trees)
         };
         self.ports.run_blocking(execute).map_err(|error| self.create_storage_error(error))
     }

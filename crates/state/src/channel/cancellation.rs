@@ -1,7 +1,7 @@
 //! Refunds holds that are not in the channel's tree, and so never left the region.
 
 use zledger_types::view::CancellationView;
-use zledger_types::{NumberedHold, OutcomeBatch, Reason, Tally, Transfer, get_unix_ms};
+use zledger_types::{HoldBatch, NumberedHold, OutcomeBatch, Reason, Tally, Transfer, get_unix_ms};
 
 use super::Channel;
 use crate::balances::Balances;
@@ -13,6 +13,10 @@ impl Channel {
             .channel_batches
             .front()
             .map_or(self.open_holds.first_sequence, |channel_batch| channel_batch.0)
+    }
+
+    pub fn get_open_hold_batch(&self) -> &HoldBatch {
+        &self.open_holds
     }
 
     pub fn set_head_confirmed(&mut self, is_confirmed: bool) {

@@ -143,11 +143,7 @@ pub fn write_rebuild(
     details +=
         &format!("{} has the lost writes that evidence shows\n", report.lost_writes_file.display());
     if let count @ 1.. = report.refunded_count {
-        details += &format!(
-            "it refunds {count} outgoing holds without their banks' request; give each bank its \
-             part of {}, so that it can pay them again under new ids\n",
-            report.refunded_file.display()
-        );
+        details += &(super::format_refunds(count, &report.refunded_file) + "\n");
     }
     if let count @ 1.. = report.unused_receipt_count {
         details += &format!("{count} receipts are of no lost block, and were not used\n");
