@@ -190,7 +190,7 @@ impl Exporter<'_> {
     }
 
     /// Runs `step` for each region that is not omitted, and omits those that have a finding.
-    /// Returns the outputs by region.
+    /// Returns the outputs by region, or the cause of each region that did not complete.
     async fn run_step<T>(
         &self,
         step: impl AsyncFn(RegionId) -> Result<T, Failure>,
@@ -208,7 +208,11 @@ impl Exporter<'_> {
                 Err(Failure::Incomplete(error)) => Err(error),
             }
         };
-        join_all(self.cluster.genesis().region_ids().map(run_region)).await.into_iter().collect()
+        let results = join_all(self.cluster.genesis().region_ids().map(run_region)).await;
+        let errors = results.iter().filter_map(|result| result.as_ref().err());
+        let causes = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+        ensure!(causes.is_empty(), "{}", causes.join("; "));
+        results.into_iter().collect()
     }
 
     fn omit_region(&self, region: RegionId, finding: Finding) {

@@ -1093,3 +1093,14 @@ fn readmission_that_one_credential_approved_is_a_finding_from_version_5_on() {
     let run = replay_readmission(ProtocolVersion::V5, [1, 1]);
     run.expect_findings(&["sg"], "rule_violation", "one credential approved it");
 }
+
+#[test]
+fn export_names_each_region_that_does_not_answer() {
+    let servers = Servers::start(execute_rounds(2));
+    for region in [FRA, VA] {
+        servers.edit_region(region, |served| served.has_quorum = false);
+    }
+    let run = servers.run_audit(&format!("{EXPORT} --timeout 2"));
+    run.expect_error("region fra did not answer");
+    run.expect_error("region va did not answer");
+}
