@@ -27,6 +27,10 @@ My first design only raised the term. A survivor that was the leader when it was
 committed those under their old term. So a candidate now drops its uncommitted entries first. That is safe because the quorum is unanimous: a region with more
 committed entries refuses its vote. It gives up a checkpoint that survives only as such an entry.
 
+Seed 41003063 (`--size 3x1 --lose-regions true --outage-hours 0`) showed a consequence. The order of two readmissions had counted the first backup's uncommitted entries as surviving, so the second
+backup could have a checkpoint that was then skipped, and be refused only after the first readmission. The order now counts committed checkpoints. The simulator has none of these checks, so its operator
+uses only backups that pass them.
+
 A power cut also makes a region abstain, and must skip nothing. So a promise says from version 5 whether its sender has accepted a loss. Before version 5, a candidate
 knows its own loss, readmissions and declared losses, but not that a peer was restored.
 

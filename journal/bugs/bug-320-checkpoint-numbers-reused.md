@@ -12,6 +12,6 @@ roots, and checkpoints stopped (319).
 region serves those. A readmission compares the trees at the lower of the two sizes, so it refuses a backup with checkpoints that were given up.
 
 **Tests.** `losses` in `crates/geo/tests/cluster`, the simulator's script `double_loss`, and
-`backup::declared_loss::checkpoint_numbers_that_a_declared_loss_gives_up_are_never_served_again`. The simulator loses any region again, and remembers the roots of lost checkpoints.
+`backup::declared_loss::checkpoint_numbers_that_a_declared_loss_gives_up_are_never_served_again`. The simulator loses the only copy of a checkpoint again, and remembers the roots of lost checkpoints.
 
 **Cost.** See the design.

@@ -210,6 +210,17 @@ impl World {
             }
             return Readmission::Running(loss);
         }
+        // The operator has one backup of each region, so it must be one that the product accepts.
+        // Checkpoints after the backups are lost regardless.
+        let backup = loss.backup.as_ref().expect("the backup is usable");
+        if loss
+            .other_backup
+            .as_ref()
+            .is_some_and(|it| !self.checker.has_checkpoints_of(it, Some(backup)))
+        {
+            return Readmission::Running(loss);
+        }
+        let can_declare = self.declares_losses() && self.checker.has_checkpoints_of(backup, None);
         tracing::info!(%region, is_draining, "a region loses every disk");
         self.coverage.count_if(is_draining, Counter::RegionLostInDrain);
         self.erase_disks(region);
@@ -220,12 +231,12 @@ impl World {
         if self.has_rollbacks() {
             return Readmission::RolledBack(Box::new(self.restore_with_rollback(backup)));
         }
-        if self.declares_losses() && self.random.draw_bool(0.3) {
+        if can_declare && self.random.draw_bool(0.3) {
             return Readmission::Declared(Box::new(self.declare_loss(backup)));
         }
         loss.other_backup.iter().for_each(|other| self.erase_disks(other.region));
         let lost = self.request_readmission(backup, loss.other_backup);
-        Readmission::Lost(Box::new(LostRegion { is_abandoned: self.declares_losses(), ..lost }))
+        Readmission::Lost(Box::new(LostRegion { is_abandoned: can_declare, ..lost }))
     }
 
     /// Erases the disks of the backups' regions, and begins to readmit the first.

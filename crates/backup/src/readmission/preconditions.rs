@@ -50,8 +50,8 @@ pub(super) async fn check_order(
     );
     require_base_before_loss(peers.genesis, other, (peers.archive.region, backup.height()))
         .map_err(|error| anyhow!("{error}; readmit {name} first"))?;
-    let global = backup.get_view().global;
-    let mut known_number = global.get_checkpoint_number() + global.uncommitted.len() as u64;
+    // Uncommitted entries do not count, because the first readmission skips their numbers.
+    let mut known_number = backup.get_checkpoint_tree().size;
     for peer in peers.list_names() {
         known_number = known_number.max(peers.client.get_status(peer).await?.checkpoint);
     }

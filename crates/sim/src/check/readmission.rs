@@ -73,6 +73,16 @@ impl Checker {
         old.get_current() == new.get_current() && old.pending == new.pending
     }
 
+    /// Returns whether a surviving region, or the backup `first` that is readmitted before it, has
+    /// committed each checkpoint of `backup`. The product refuses `backup` once it has skipped one.
+    pub fn has_checkpoints_of(&self, backup: &RegionBackup, first: Option<&RegionBackup>) -> bool {
+        let is_lost = |region| first.into_iter().chain([backup]).any(|it| it.region == region);
+        let survivors = self.genesis.region_ids().filter(|&region| !is_lost(region));
+        let chains = survivors.map(|region| &self.chains[region.index()]);
+        (chains.chain(first.map(|first| &first.chain)))
+            .any(|chain| chain.checkpoint_tree.size() >= backup.chain.checkpoint_tree.size())
+    }
+
     /// Returns whether each of `peers` has recorded `request`.
     pub fn have_recorded(&self, peers: &[RegionId], request: &ReadmissionRequest) -> bool {
         let get_epoch =
