@@ -8,6 +8,7 @@
 //! | The return | Result |
 //! |---|---|
 //! | Has no `RtrId` | `RJCT FF01` |
+//! | Is recorded, with the same content, as a return of a payment with its ids | That record's status |
 //! | Names no original, or several | `PDNG AG09` or `NARR` |
 //! | Has the `RtrId` of a record | That record's status; `RJCT AM05` for other content |
 //! | Is a copy, or has malformed terms | `RJCT` |
@@ -202,6 +203,11 @@ impl PaymentReturn {
         })
     }
 
+    /// Returns whether `transfer`, a return of any payment, has this return's `RtrId` and content.
+    pub fn has_content_of(&self, transfer: &Transfer) -> bool {
+        self.request.as_ref().is_ok_and(|request| request.is_recorded_as(transfer))
+    }
+
     /// Returns what to record as a return of `original`.
     pub fn create_submission(
         &self,
@@ -240,7 +246,7 @@ impl PaymentReturn {
 
     /// Returns whether `transfer` is the record of this return.
     pub(crate) fn is_recorded_as(&self, transfer: &Transfer) -> bool {
-        self.request.as_ref().is_ok_and(|request| request.is_recorded_as(transfer))
+        self.has_content_of(transfer)
             && transfer.get_return().is_some_and(|details| self.query.can_name(details.original_id))
     }
 

@@ -142,18 +142,19 @@ impl QueryFields {
             Some(payment) => self.find_payment_mismatch(transfer, payment),
             None => self.find_json_mismatch(transfer),
         });
+        let (payer, payee) = (transfer.debit_account.bank(), transfer.credit_account.bank());
         mismatch.or_else(|| match payment.as_ref().and_then(|it| it.rejection_code.as_deref()) {
             None => find_failed_check([
                 ("DbtrAcct", self.debtor.has_other_account(transfer.debit_account, context)),
                 ("CdtrAcct", self.creditor.has_other_account(transfer.credit_account, context)),
-                ("DbtrAgt", self.debtor.has_other_agent(transfer.debit_account.bank(), context)),
-                ("CdtrAgt", self.creditor.has_other_agent(transfer.credit_account.bank(), context)),
+                ("DbtrAgt", self.debtor.has_other_agent(payer, Some(payee), context)),
+                ("CdtrAgt", self.creditor.has_other_agent(payee, Some(payer), context)),
             ]),
             Some(code) if code == ReasonCode::TransactionForbidden.as_str() => None,
             // A payment that was rejected for its message is recorded with only its sender.
             Some(_) => find_failed_check([
                 ("DbtrAcct", self.debtor.has_other_owner(transfer.debit_account.bank(), context)),
-                ("DbtrAgt", self.debtor.has_other_agent(transfer.debit_account.bank(), context)),
+                ("DbtrAgt", self.debtor.has_other_agent(payer, None, context)),
             ]),
         })
     }
@@ -165,6 +166,12 @@ impl QueryFields {
         };
         (is_quoted(&self.debtor) || is_quoted(&self.creditor))
             && transfer.get_payment().is_some_and(|payment| payment.rejection_code.is_some())
+    }
+
+    /// Returns whether only an agent of the message's header makes the quoted banks agree with `transfer`.
+    pub fn needs_header_agent(&self, transfer: &Transfer, context: QueryContext<'_>) -> bool {
+        self.debtor.has_other_agent(transfer.debit_account.bank(), None, context)
+            || self.creditor.has_other_agent(transfer.credit_account.bank(), None, context)
     }
 
     /// Returns whether the quoted date had begun in no time zone at the Unix time `time_ms`, and
@@ -255,12 +262,20 @@ impl PartyFields {
     }
 
     /// The ledger keeps nothing of an agent that is no member.
-    fn has_other_agent(&self, bank: BankId, context: QueryContext<'_>) -> bool {
-        let members = self.agents.list_members(context.directory);
+    ///
+    /// The header names the bank that asks, which need not have relayed the payment. So it counts only
+    /// for a record that has `opposite_bank` on its other side, and unless this side quotes that one.
+    fn has_other_agent(
+        &self,
+        bank: BankId,
+        opposite_bank: Option<BankId>,
+        context: QueryContext<'_>,
+    ) -> bool {
+        let Some(members) = self.agents.list_members(context.directory) else { return true };
         let inherited = self.inherited_agent.list_members(context.directory).unwrap_or_default();
-        members.is_none_or(|members| {
-            !members.is_empty() && !members.contains(&bank) && !inherited.contains(&bank)
-        })
+        let is_relayed =
+            inherited.contains(&bank) && opposite_bank.is_some_and(|it| !members.contains(&it));
+        !members.is_empty() && !members.contains(&bank) && !is_relayed
     }
 }
 

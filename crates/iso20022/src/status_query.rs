@@ -88,6 +88,7 @@ impl StatusQuery {
         self.candidate_ids.contains(&transfer.id)
             && self.query_fields.find_mismatch(transfer, context).is_none()
             && !self.query_fields.has_unverified_party(transfer)
+            && !self.query_fields.needs_header_agent(transfer, context)
     }
 
     /// Answers the query from those `records` of its transfer ids and keys that the bank may read.

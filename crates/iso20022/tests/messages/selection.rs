@@ -128,3 +128,26 @@ fn a_query_inherits_the_intermediary_in_its_group_header() {
         assert_eq!(format_status(&report.status), expected);
     }
 }
+
+/// The record is from bank 1 to bank 3, and bank 1 asks about a payment in the opposite direction.
+#[test]
+fn the_header_of_a_query_does_not_reverse_its_quoted_agents() {
+    let (ledger, chain) =
+        (Ledger::new(), create_chain(ProtocolVersion::LATEST, &edit_message(&[])));
+    let header = format_agent("InstgAgt", "AAAASGSG") + &format_agent("InstdAgt", "CCCCDEFF");
+    let [debtor, creditor] =
+        [format_agent("DbtrAgt", "CCCCDEFF"), format_agent("CdtrAgt", "AAAASGSG")];
+    for agents in [debtor.clone() + &creditor, debtor, creditor] {
+        let message = format!(
+            "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId>{header}</GrpHdr><TxInf><OrgnlUETR>{UETR}\
+             </OrgnlUETR><OrgnlTxRef>{agents}</OrgnlTxRef></TxInf></FIToFIPmtStsReq>"
+        );
+        let Ok(Body::StatusQueries(mut queries)) = parse_message(message.as_bytes()).unwrap().body
+        else {
+            panic!("expected a pacs.028: {message}");
+        };
+        let report =
+            queries.remove(0).create_report(&[&chain.records[0]], ledger.get_query_context());
+        assert_eq!(format_status(&report.status), "PDNG NARR", "{agents}");
+    }
+}

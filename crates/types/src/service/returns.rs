@@ -69,6 +69,11 @@ impl ReturnCursor {
         is_settled.then_some(Self { original, read_count: 0, returnable_amount })
     }
 
+    /// Returns the record of the original.
+    pub fn get_original(&self) -> &TransferRecord {
+        &self.original
+    }
+
     /// The original's amount less the settled and held returns read so far, in minor units.
     pub fn returnable_amount(&self) -> u64 {
         self.returnable_amount

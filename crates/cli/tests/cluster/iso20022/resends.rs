@@ -483,6 +483,28 @@ async fn connected_regions_pay_one_unflagged_uetr_once() {
 }
 
 #[tokio::test]
+async fn message_that_was_sent_to_the_wrong_region_is_paid_at_once_in_the_right_one() {
+    let cluster = start_connected_cluster(1).await;
+    let message = format_payment("M", "EndToEndId=E UETR")
+        .replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+    let error = send_message(cluster.get_client("bank-1"), message.clone()).await.unwrap_err();
+    assert!(error.has_code(zledger_client::api::ProblemCode::WrongRegion), "{error}");
+    let client = cluster.get_client("bank-1").with_retries(false);
+    wait_until("fra accepts it", async || {
+        match client.send_iso20022("fra", message.clone()).await {
+            Ok(_) => true,
+            Err(error) => {
+                assert!(!error.to_string().contains("is recording an id"), "{error}");
+                false
+            }
+        }
+    })
+    .await;
+    wait_until("it settles", async || wait_for_remote_status(&cluster, &message).await == "ACSC")
+        .await;
+}
+
+#[tokio::test]
 async fn scope_any_is_refused_until_the_home_region_has_it() {
     let cluster = start_cluster(1).await;
     let command = "admin bank set 1 --debit-scope any --region";

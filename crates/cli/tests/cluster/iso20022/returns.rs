@@ -338,3 +338,27 @@ async fn return_is_not_rejected_after_the_cancellation_of_an_earlier_one() {
         assert_eq!(second.reason, EXCEEDS_ORIGINAL.filter(|_| is_earlier), "{refund:?} {second:?}");
     }
 }
+
+#[tokio::test]
+async fn resend_of_a_return_keeps_its_status_once_another_payment_has_its_transaction_id() {
+    let cluster = start_cluster(1).await;
+    let return_payment = async |return_id: &str| {
+        let transaction = format!(
+            "<TxInf><RtrId>{return_id}</RtrId><OrgnlTxId>T</OrgnlTxId>\
+             <RtrdIntrBkSttlmAmt Ccy='{CURRENCY}'>40</RtrdIntrBkSttlmAmt></TxInf>"
+        );
+        send_message(cluster.get_client("bank-2"), format_returns(&[transaction])).await.unwrap()
+    };
+    let message = format_message(&[&Payment::new(BICS[0], BICS[1], 100)]);
+    let (start, rest) = message.split_once("<UETR>").unwrap();
+    let message = format!("{start}<TxId>T</TxId>{}", rest.split_once("</UETR>").unwrap().1);
+    assert_eq!(send_message(cluster.get_client("bank-1"), message).await.unwrap(), ["ACSC"]);
+    assert_eq!(return_payment("A").await, ["ACSC"]);
+    let message = format_message(&[&Payment::new("fra:3:1", BICS[1], 100)]);
+    let message = message.replace("<UETR>", "<TxId>T</TxId><UETR>");
+    cluster.get_client("bank-3").send_iso20022("fra", message).await.unwrap();
+    wait_until("it arrives", async || cluster.get_balances("sg:2:1").await.0 == 1160).await;
+    assert_eq!(return_payment("A").await, ["ACSC"]);
+    assert_eq!(return_payment("B").await, ["PDNG NARR"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1160, 0));
+}

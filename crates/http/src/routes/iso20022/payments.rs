@@ -89,7 +89,16 @@ async fn find_resends<B: Backend>(
     if needs_remote_lookup(&payments, context) {
         let is_flagged = list_instructions(&payments).any(Instruction::is_flagged);
         let new = list_instructions(&payments).filter(|it| it.needs_new_record());
-        let request = RemoteLookup { lookup, is_flagged, new_ids: new.map(|it| it.id).collect() };
+        let directory = &administration.get_directory(genesis);
+        let router =
+            Router::new(RoutingContext { genesis, directory, time_ms: settings.time_ms }, bank);
+        let is_local = |it: &Instruction| {
+            let route = router.as_ref().map(|router| router.route_payment(it));
+            route.is_some_and(|route| route.debit_account().region() == service.region)
+        };
+        // A message for another region is refused, and a claim would keep that region from paying it.
+        let new_ids = new.map(|it| is_local(it).then_some(it.id)).collect::<Option<_>>();
+        let request = RemoteLookup { lookup, is_flagged, new_ids: new_ids.unwrap_or_default() };
         let result = match service.backend.find_remote_payments(bank, request).await {
             // The failure ends with a failover or with the link, so the client's retry gets an answer.
             Err(error) if !context.debit_scope.requires_remote_answer(is_flagged) => {

@@ -1,6 +1,9 @@
 //! Pays back the payments that a pacs.004 names.
 
-use zledger_iso20022::{PaymentReturn, RoutingContext, report_returns};
+use std::collections::BTreeSet;
+
+use zledger_iso20022::{PaymentReturn, PaymentStatus, RoutingContext, report_returns};
+use zledger_types::service::{ReturnCursor, TransferRecord};
 use zledger_types::{BankId, CredentialId, Principal, TimeBounds};
 
 use super::{
@@ -9,6 +12,16 @@ use super::{
     queries::{create_lookup, list_records, read_received_records, read_sent_records},
 };
 use crate::{Backend, error::Result, service::Service};
+
+/// One message searches the returns of at most this many payments for its resends.
+const MAX_CANDIDATE_COUNT: usize = 256;
+
+/// The payment that a return names, or else why it names none.
+struct Selection {
+    original: std::result::Result<TransferRecord, PaymentStatus>,
+    /// Without an `original`, the received payments that have the return's ids.
+    candidates: Vec<ReturnCursor>,
+}
 
 pub(super) async fn return_payments<B: Backend>(
     service: &Service<B>,
@@ -33,6 +46,26 @@ pub(super) async fn return_payments<B: Backend>(
         false => [settings.time_ms; 2],
     };
     let validator = service.create_validator(Principal::Bank(bank));
+    let (genesis, selection_directory) = (validator.genesis.clone(), directory.clone());
+    let select_originals = move || {
+        let (genesis, directory) = (&*genesis, &*selection_directory);
+        let context = RoutingContext { genesis, directory, time_ms: times_ms[0] };
+        let mut remaining_count = MAX_CANDIDATE_COUNT;
+        let select_original = |item: &mut PaymentReturn| {
+            let mut records = list_records(&received, &mut item.query);
+            records.extend(list_records(&sent, &mut item.query));
+            let original = item.select_original(records.clone(), bank, context).cloned();
+            records.retain(|it| original.is_err() && it.transfer.credit_account.bank() == bank);
+            let cursors = records.into_iter().filter_map(|it| ReturnCursor::new(it.clone()));
+            let candidates = Vec::from_iter(cursors.take(remaining_count));
+            remaining_count -= candidates.len();
+            Selection { original, candidates }
+        };
+        let selections = Vec::from_iter(returns.iter_mut().map(select_original));
+        Ok((returns, selections))
+    };
+    let (returns, mut selections) = service.run_job(item_count, select_originals).await?;
+    select_originals_of_resends(service, bank, &returns, &mut selections).await?;
     let create_requests = move || {
         let context = RoutingContext {
             genesis: &validator.genesis,
@@ -40,18 +73,15 @@ pub(super) async fn return_payments<B: Backend>(
             time_ms: times_ms[0],
         };
         let (mut requests, mut unrecorded_statuses) = (Vec::new(), Vec::new());
-        for item in &mut returns {
-            let mut records = list_records(&received, &mut item.query);
-            records.extend(list_records(&sent, &mut item.query));
-            let original = item.select_original(records, bank, context);
-            if let Ok(record) = original {
+        for (item, Selection { original, .. }) in returns.iter().zip(selections) {
+            if let Ok(record) = &original {
                 let (region, id) = (record.transfer.credit_account.region(), record.transfer.id);
                 validator.check_region(region, "OrgnlClrSysRef", &id.to_string())?;
                 if !item.has_same_schedule_at(times_ms) {
                     return Err(create_unclear_schedule_error(&id.to_string()));
                 }
             }
-            let request = original.and_then(|original| item.create_submission(original, context));
+            let request = original.and_then(|original| item.create_submission(&original, context));
             unrecorded_statuses.push(request.map(|request| requests.push(request)).err());
         }
         Ok((returns, requests, unrecorded_statuses))
@@ -63,4 +93,27 @@ pub(super) async fn return_payments<B: Backend>(
         .filter_map(move |status| status.map(Err).or_else(|| results.next().map(Ok)));
     let create_reports = move || Ok((report_returns(returns.into_iter().zip(results)), receipts));
     service.run_job(item_count, create_reports).await
+}
+
+/// A return's ids can become ambiguous after it is recorded. Its resend then still names the payment
+/// among whose returns it is.
+async fn select_originals_of_resends<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    returns: &[PaymentReturn],
+    selections: &mut [Selection],
+) -> Result<()> {
+    let candidates = selections.iter().flat_map(|selection| &selection.candidates);
+    let ids = BTreeSet::from_iter(candidates.flat_map(ReturnCursor::list_next_ids));
+    let records = service.read_sent_transfers(bank, Vec::from_iter(ids)).await?;
+    for (item, selection) in returns.iter().zip(selections) {
+        let has_return = |cursor: &&ReturnCursor| {
+            let mut recorded = cursor.list_next_ids().filter_map(|id| records.get(&id));
+            recorded.any(|record| item.has_content_of(&record.transfer))
+        };
+        if let Some(cursor) = selection.candidates.iter().find(has_return) {
+            selection.original = Ok(cursor.get_original().clone());
+        }
+    }
+    Ok(())
 }
