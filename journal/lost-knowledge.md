@@ -35,9 +35,11 @@ A power cut also makes a region abstain, and must skip nothing. So a promise say
 knows its own loss, readmissions and declared losses, but not that a peer was restored.
 
 **Cost.** Each placeholder is stored as a whole checkpoint, so a skip takes up to twice the space that the same time of normal operation would. A leader commits
-256 in each round trip; a week is 1.2 million. Meanwhile no new checkpoint or proof is served. Only runs of up to 900 placeholders were tested.
+768 in each round trip; a day is 172,800. Meanwhile no new checkpoint or proof is served. The time is the median of the voting regions' heads: with the candidate's own,
+a region whose clocks were 12 h ahead skipped 88,079 numbers (seed 44502002, at 256 in each round trip and 1,000 a second).
 
-**Limit.** The bound rests on the ledger's time. If that was in the future at the last surviving checkpoint, only the margin of 64 is skipped.
+**Limit.** The bound rests on the ledger's time. If that was in the future at the last surviving checkpoint, only the margin of 64 is skipped. If only two regions vote,
+the later of their times counts, so one wrong region still lengthens the skip. That seed does so, and now ends its 88,079 placeholders within 60 s.
 
 ## Holds that may have been cancelled
 

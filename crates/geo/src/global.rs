@@ -230,14 +230,14 @@ impl<S: GatewayStore> GlobalMember<S> {
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         if self.needs_number_skip {
-            self.start_number_skip(now, cut)?;
+            self.start_number_skip(now, cut, heads)?;
         }
         // The only region is a majority, and has no promise to withhold.
         if self.reachability.len() == 1
             && self.number_skip.is_none()
             && self.find_log_state() == LogState::Truncated
         {
-            return self.start_number_skip(now, cut);
+            return self.start_number_skip(now, cut, heads);
         }
         let log_state = self.find_log_state();
         if std::mem::replace(&mut self.log_state, log_state) != log_state {
@@ -281,14 +281,21 @@ impl<S: GatewayStore> GlobalMember<S> {
 
     /// Restarts the member for a [`NumberSkip`]. It does nothing until its region has
     /// a head and has committed all that the member has proposed.
-    fn start_number_skip(&mut self, now: Now, cut: &Cut) -> io::Result<()> {
+    fn start_number_skip(&mut self, now: Now, cut: &Cut, heads: &HeadReceiver) -> io::Result<()> {
         let view = self.log.get_view();
         let last_index = view.global.get_checkpoint_number();
         let is_stored = self.pending_base.is_none()
             && self.commit_index == last_index
             && view.global.write_count - self.initial_write_count == self.issued_write_count;
         let Some(head) = cut.get_head(self.region).filter(|_| is_stored) else { return Ok(()) };
-        let unix_ms = get_unix_ms(head.time_ms);
+        // The median keeps one region's wrong clocks from lengthening the skip. Of two, the later is safe.
+        let peers = (0..self.reachability.len() as u8).map(RegionId);
+        let peers = peers.filter(|&peer| peer != self.region && !heads.alarms.is_stopped(peer));
+        let head_times_ms = peers.filter_map(|peer| heads.get_highest_time_ms(peer));
+        let mut head_times_ms =
+            Vec::from_iter(head_times_ms.chain([head.time_ms]).map(get_unix_ms));
+        head_times_ms.sort_unstable();
+        let unix_ms = head_times_ms[head_times_ms.len() / 2];
         let times_ms =
             (self.history.creation_time_ms, now.unix_ms.clamp(unix_ms, unix_ms + MAX_HEAD_AGE_MS));
         let store = self.log.store.clone();

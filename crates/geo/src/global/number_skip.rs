@@ -18,8 +18,8 @@ use crate::GatewayStore;
 const MAX_ENTRIES_PER_INTERVAL: u64 = 2;
 /// Covers the differences between the regions' clocks, and a burst of elections.
 const MARGIN_COUNT: u64 = 64;
-/// The placeholders that a leader proposes ahead of its commit index.
-pub(super) const MAX_UNCOMMITTED_PLACEHOLDERS: u64 = 256;
+/// The placeholders that a leader proposes ahead of its commit index. They fit in one message.
+pub(super) const MAX_UNCOMMITTED_PLACEHOLDERS: u64 = 768;
 
 /// This member's move to a term that skips numbers.
 #[derive(Clone, Copy)]

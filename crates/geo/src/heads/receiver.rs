@@ -133,6 +133,11 @@ impl HeadReceiver {
         self.origins[region.index()].chain.get_highest().map_or(0, |it| it.head.height())
     }
 
+    /// Returns the packed time of the highest head of `region`.
+    pub fn get_highest_time_ms(&self, region: RegionId) -> Option<u64> {
+        Some(self.origins[region.index()].chain.get_highest()?.head.time_ms)
+    }
+
     pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
         let Origin { epoch, chain, .. } = &self.origins[region.index()];
         let latest = chain.get_latest();

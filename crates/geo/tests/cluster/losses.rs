@@ -97,6 +97,18 @@ fn interrupted_skip_covers_a_long_loss_and_does_not_start_over() {
 }
 
 #[test]
+fn clocks_of_one_region_do_not_lengthen_a_skip() {
+    for fast_region in 0..3 {
+        let (mut cluster, published, heights) = publish_without_third_region(0, 10_000);
+        (1..3).for_each(|region| restore_with_loss(&mut cluster, region, heights[region]));
+        cluster.clock_offsets_ms[fast_region] = 12 * 3_600_000;
+        cluster.network.heal_links();
+        assert_no_number_is_reused(&mut cluster, 0, &published);
+        assert!(cluster.get_checkpoint_number(0) < 400, "region {fast_region} is ahead");
+    }
+}
+
+#[test]
 fn only_region_skips_the_numbers_that_it_has_lost() {
     let mut cluster = Cluster::new(1, 200, 1);
     cluster.run_for(3000);
