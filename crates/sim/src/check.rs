@@ -17,6 +17,7 @@ mod readmission;
 mod reads;
 mod restore;
 mod writes;
+mod wrong_logs;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -30,6 +31,7 @@ use self::closure::RolledBackChain;
 pub(crate) use self::local_writes::LocalWrites;
 pub(crate) use self::readmission::RegionBackup;
 use self::readmission::{LostHistory, Rebuild};
+pub(crate) use self::wrong_logs::AppliedTraffic;
 use crate::client::{Operation, Reply};
 use crate::coverage::Coverage;
 

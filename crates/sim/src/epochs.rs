@@ -160,6 +160,7 @@ impl World {
             status.epoch > 0 && status.waiting_for.is_some_and(|it| it.contains("too many disks"))
         });
         if !self.recoveries.contains_key(&region)
+            && !self.readmission.has_wrong_restore(region)
             && (self.has_sealed_member(region)
                 || ((lacks_voter || is_small_and_damaged || lacks_joined_voters)
                     && !self.has_leader(region)))
@@ -168,7 +169,7 @@ impl World {
         }
     }
 
-    fn list_services(
+    pub fn list_services(
         &self,
         region: RegionId,
     ) -> impl Iterator<Item = (u8, &Service<VirtualPorts>)> {
@@ -190,7 +191,7 @@ impl World {
         })
     }
 
-    fn list_start_times(&self, region: RegionId) -> Vec<Option<u64>> {
+    pub fn list_start_times(&self, region: RegionId) -> Vec<Option<u64>> {
         let processes = self.list_replicas(region).map(|it| self.machines[it].process.as_ref());
         processes.map(|process| Some(process?.started_at_us)).collect()
     }

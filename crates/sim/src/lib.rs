@@ -46,6 +46,8 @@ mod upgrade;
 mod wan;
 mod workload;
 mod world;
+mod wrong_backups;
+mod wrong_restores;
 
 pub use batch::run_seeds;
 pub use check::{Property, Violation};

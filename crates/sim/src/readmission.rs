@@ -4,23 +4,22 @@
 //! other regions have seen. The operators follow the runbook while the other faults continue.
 
 use zledger_consensus::Entry;
-use zledger_replica::readmission::{
-    BackupHeads, EvidenceCollector, RebuildOptions, list_lost_writes, plan_readmission,
-};
-use zledger_replica::{create_restore_entry, decode_block};
-use zledger_state::{Ledger, MemoryOutbox};
+use zledger_replica::create_restore_entry;
+use zledger_replica::readmission::{EvidenceCollector, RebuildOptions, list_lost_writes};
 use zledger_types::service::EvidencePage;
 use zledger_types::{
-    AdminAction, HoldVerdict, LinkMode, ReadmissionRequest, RegionId, is_approval_majority,
+    AdminAction, CredentialId, HoldVerdict, LinkMode, ReadmissionRequest, RegionId,
+    is_approval_majority,
 };
 
 use crate::check::{RegionBackup, Verdict, Violation, fail};
-use crate::client::Operation;
 use crate::closure::RolledBackRegion;
 use crate::coverage::Counter;
 use crate::declared_loss::{DeclaredLoss, create_declaration};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, START_UNIX_MS, World};
+use crate::wrong_backups::{ExecutedLog, LogKind, TrialRequest};
+use crate::wrong_restores::WrongRestore;
 
 /// A run that loses a region has this much longer a safety phase.
 const LOSS_DURATION_US: u64 = 12 * SECOND_US;
@@ -67,13 +66,24 @@ pub(crate) struct LostRegion {
     missed_requests: Vec<ReadmissionRequest>,
     /// Whether the other regions declare the loss after their approval.
     is_abandoned: bool,
-    /// The product's state after the backup's last block.
-    ledger: Ledger,
-    outbox: MemoryOutbox,
-    heads: BackupHeads,
-    /// Each other region, and its evidence so far.
-    collectors: Vec<(RegionId, EvidenceCollector)>,
+    log: ExecutedLog,
+    /// The evidence of each other region so far.
+    collectors: Vec<EvidenceCollector>,
     pending_query_count: usize,
+    /// The logs that the operator has yet to try, and the request that is running.
+    trial_logs: Vec<LogKind>,
+    trial: Option<TrialRequest>,
+    /// The regions whose operators approve after those requests.
+    approvers: Vec<RegionId>,
+    /// The number of wrong restores that are still to come, and the one that is running.
+    wrong_restore_count: u64,
+    wrong_restore: Option<WrongRestore>,
+}
+
+impl Readmission {
+    pub fn has_wrong_restore(&self, region: RegionId) -> bool {
+        matches!(self, Self::Lost(it) if it.request.region == region && it.wrong_restore.is_some())
+    }
 }
 
 impl World {
@@ -92,7 +102,10 @@ impl World {
     pub fn continue_readmission(&mut self) -> Verdict {
         let mut delay_us = POLL_INTERVAL_US;
         self.readmission = match std::mem::take(&mut self.readmission) {
-            Readmission::Lost(mut lost) => match self.request_evidence(&mut lost) {
+            Readmission::Lost(mut lost) => match self.continue_trial_requests(&mut lost)?
+                || self.request_evidence(&mut lost)
+                || self.continue_wrong_restores(&mut lost)?
+            {
                 true => Readmission::Lost(lost),
                 false if lost.is_abandoned => {
                     Readmission::Declared(Box::new(self.declare_loss(lost.backup)))
@@ -138,8 +151,9 @@ impl World {
             unreachable!("a rebuild waits for its queries");
         };
         lost.pending_query_count -= 1;
-        let collector = lost.collectors.iter_mut().find(|collector| collector.0 == peer);
-        match collector.expect("each other region has a collector").1.add_page(page) {
+        let collectors = lost.trial.as_mut().map_or(&mut lost.collectors, |it| &mut it.collectors);
+        let collector = collectors.iter_mut().find(|collector| collector.peer == peer);
+        match collector.expect("each other region has a collector").add_page(page) {
             Ok(()) => Ok(()),
             Err(error) => fail!(Verifiability, "the evidence of region {peer} is refused: {error}"),
         }
@@ -265,18 +279,11 @@ impl World {
         skipped: Option<RegionBackup>,
     ) -> LostRegion {
         let region = backup.region;
-        let (mut ledger, mut outbox) =
-            (Ledger::new(self.genesis.clone(), region), MemoryOutbox::default());
-        let mut heads = BackupHeads::default();
-        for entry in backup.get_entries() {
-            let block = decode_block(entry).expect("the model has decoded the entry");
-            let execution = ledger.execute(&block, &mut outbox).expect("the outbox is in memory");
-            heads.record_block(&ledger, &execution);
-        }
+        let log = ExecutedLog::new(&self.genesis, region, backup.get_entries());
         let request = ReadmissionRequest {
             region,
             epoch: self.checker.get_approved_epoch(region) + 1,
-            base: ledger.get_block_tree(),
+            base: log.ledger.get_block_tree(),
             attestation: "every old replica has stopped".into(),
         };
         let mut peers = Vec::from_iter(self.genesis.region_ids().filter(|&peer| peer != region));
@@ -285,15 +292,20 @@ impl World {
             peers.iter().for_each(|&peer| self.require_command(peer, create_declaration(skipped)));
         }
         let collectors =
-            peers.iter().map(|&peer| (peer, EvidenceCollector::new(&ledger, peer))).collect();
+            peers.iter().map(|&peer| EvidenceCollector::new(&log.ledger, peer)).collect();
         // The regions that are left out must adopt the request.
         while is_approval_majority(peers.len() - 1, self.genesis.regions().len())
             && self.random.draw_bool(0.75)
         {
             peers.remove(self.random.draw_uniform(0..=peers.len() as u64 - 1) as usize);
         }
-        for peer in peers {
-            self.require_command(peer, AdminAction::ApproveReadmission(request.clone()));
+        let (mut trial_logs, mut wrong_restore_count) = (Vec::new(), 0);
+        if self.has_operator_errors() {
+            let kinds = [LogKind::Prefix, LogKind::DeposedLeader, LogKind::RetiredEpoch];
+            // A region that is lost too would not answer.
+            let count = if skipped.is_none() { self.random.draw_uniform(1..=4) } else { 0 };
+            trial_logs = (0..count).map(|_| self.random.choose_item(&kinds)).collect();
+            wrong_restore_count = self.random.draw_uniform(0..=2);
         }
         LostRegion {
             request,
@@ -301,82 +313,118 @@ impl World {
             skipped,
             missed_requests: Vec::new(),
             is_abandoned: false,
-            ledger,
-            outbox,
-            heads,
+            log,
             collectors,
             pending_query_count: 0,
+            trial_logs,
+            trial: None,
+            approvers: peers,
+            wrong_restore_count,
+            wrong_restore: None,
+        }
+    }
+
+    /// Returns whether a request from another log is running. Sends the approvals after the last.
+    fn continue_trial_requests(&mut self, lost: &mut LostRegion) -> Result<bool, Violation> {
+        let region = lost.request.region;
+        while lost.trial.is_none()
+            && let Some(kind) = lost.trial_logs.pop()
+        {
+            lost.trial = self.create_trial_request(region, kind);
+        }
+        let Some(trial) = &lost.trial else {
+            for peer in std::mem::take(&mut lost.approvers) {
+                self.require_command(peer, AdminAction::ApproveReadmission(lost.request.clone()));
+            }
+            return Ok(false);
+        };
+        if lost.pending_query_count == 0 {
+            lost.pending_query_count = self.send_evidence_queries(region, &trial.collectors);
+        }
+        if let Some(trial) = lost.trial.take_if(|_| lost.pending_query_count == 0) {
+            self.check_trial_request(trial, &lost.request)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the hosts have the wrong blocks. The evidence must be complete.
+    fn continue_wrong_restores(&mut self, lost: &mut LostRegion) -> Result<bool, Violation> {
+        if let Some(restore) = &mut lost.wrong_restore {
+            if !self.continue_wrong_restore(restore)? {
+                lost.wrong_restore = None;
+            }
+        } else if lost.wrong_restore_count > 0
+            && !self.recoveries.contains_key(&lost.request.region)
+        {
+            lost.wrong_restore_count -= 1;
+            let mut rebuilds = [Vec::new(), Vec::new()];
+            for (index, rebuild) in (0..).zip(&mut rebuilds) {
+                let operator = CredentialId([index; 32]);
+                *rebuild = self.plan_rebuild(lost, HoldVerdict::Deliver, operator)?;
+            }
+            let request = lost.request.clone();
+            lost.wrong_restore =
+                Some(self.restore_wrong_blocks(&lost.backup, request, rebuilds)?);
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn plan_rebuild(
+        &self,
+        lost: &LostRegion,
+        verdict: HoldVerdict,
+        operator: CredentialId,
+    ) -> Result<Vec<Entry>, Violation> {
+        let options = RebuildOptions {
+            request: lost.request.clone(),
+            operator,
+            decision: Some((verdict, "drawn at random".into())),
+            receipts: Vec::new(),
+            lost_writes: list_lost_writes(&self.genesis, &lost.log.ledger, &lost.collectors, &[]),
+            time_ms: START_UNIX_MS + self.now_us / 1000,
+            missed_requests: lost.missed_requests.clone(),
+            host_sets: Vec::new(),
+        };
+        match lost.log.clone().plan_rebuild(&self.genesis, &lost.collectors, &options) {
+            Ok(rebuild) => Ok(rebuild),
+            Err(error) => {
+                fail!(Liveness, "region {} cannot be rebuilt: {error}", lost.request.region)
+            }
         }
     }
 
     /// Sends the next queries. Returns whether the rebuild must still wait.
     fn request_evidence(&mut self, lost: &mut LostRegion) -> bool {
         let (region, peers) =
-            (lost.request.region, Vec::from_iter(lost.collectors.iter().map(|it| it.0)));
+            (lost.request.region, Vec::from_iter(lost.collectors.iter().map(|it| it.peer)));
         if lost.pending_query_count > 0
             || !self.checker.have_recorded(&peers, &lost.request)
             || lost.skipped.as_ref().is_some_and(|it| !self.checker.have_stopped(&peers, it.region))
         {
             return true;
         }
-        for (peer, collector) in &lost.collectors {
-            if let Some(query) = collector.get_next_query() {
-                lost.pending_query_count += 1;
-                self.require_operation(*peer, None, Operation::ReadEvidence(region, query));
-            }
-        }
+        lost.pending_query_count = self.send_evidence_queries(region, &lost.collectors);
         lost.pending_query_count > 0
     }
 
     /// Returns the readmission of the skipped region, which follows.
     fn rebuild_region(&mut self, lost: LostRegion) -> Result<Option<LostRegion>, Violation> {
-        let LostRegion {
-            request,
-            backup,
-            skipped,
-            missed_requests,
-            mut ledger,
-            mut outbox,
-            heads,
-            collectors,
-            ..
-        } = lost;
-        let (region, mut entries): (_, Vec<Entry>) =
-            (request.region, backup.get_entries().to_vec());
-        let serial = request.epoch;
         let verdict = self.random.choose_item(&[HoldVerdict::Refund, HoldVerdict::Deliver]);
-        let collectors: Vec<_> = collectors.into_iter().map(|(_, collector)| collector).collect();
-        let options = RebuildOptions {
-            request,
-            operator: Default::default(),
-            decision: Some((verdict, "drawn at random".into())),
-            receipts: Vec::new(),
-            lost_writes: list_lost_writes(&self.genesis, &ledger, &collectors, &[]),
-            time_ms: START_UNIX_MS + self.now_us / 1000,
-            missed_requests,
-            host_sets: Vec::new(),
-        };
-        let last = entries.last().expect("the backup has a signing point");
-        match plan_readmission(
-            &self.genesis,
-            &mut ledger,
-            &mut outbox,
-            (last, &heads),
-            &collectors,
-            &options,
-        ) {
-            Ok(rebuild) => entries.extend(rebuild),
-            Err(error) => fail!(Liveness, "region {region} cannot be rebuilt: {error}"),
-        }
+        let rebuild = self.plan_rebuild(&lost, verdict, Default::default())?;
+        let LostRegion { request, backup, skipped, .. } = lost;
+        let (region, serial) = (request.region, request.epoch);
+        let mut entries = [backup.get_entries(), &rebuild].concat();
         self.check_rebuild_times(region, &entries)?;
-        self.checker.check_rebuild((backup, options.request.epoch), skipped.as_ref(), &entries)?;
+        self.checker.check_rebuild((backup, request.epoch), skipped.as_ref(), &entries)?;
         let last = entries.last().expect("the backup has a signing point");
         let commit_index = last.index;
         tracing::info!(%region, commit_index, "rebuilt a region");
         entries.push(create_restore_entry(last, serial, Vec::new()));
         self.write_disks(region, &entries, commit_index);
         self.start_region(region);
-        let missed_requests = vec![options.request];
+        let missed_requests = vec![request];
         Ok(skipped
             .map(|backup| LostRegion { missed_requests, ..self.request_readmission(backup, None) }))
     }

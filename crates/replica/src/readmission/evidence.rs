@@ -19,7 +19,8 @@ use super::require;
 /// Pages through one peer's evidence. It reads the peer's blocks backwards, until it has all that
 /// the backup lacks.
 pub struct EvidenceCollector {
-    pub(super) peer: RegionId,
+    /// The region whose evidence it is.
+    pub peer: RegionId,
     /// The backup's cursors.
     pub(super) base: PeerView,
     /// Whether the evidence precedes the approval.

@@ -47,6 +47,11 @@ impl Checker {
             |backup: &RegionBackup| (backup.region, self.get_approved_epoch(backup.region));
         let epoch = backup.map(get_epoch);
         self.rolled_back_epochs.extend(epoch);
+        self.set_unmodelled_chain(backup);
+    }
+
+    /// Like [`Self::set_rolled_back`], for a chain that gets no leader, and so justifies no alarm.
+    pub fn set_unmodelled_chain(&mut self, backup: Option<&RegionBackup>) {
         self.rolled_back = backup.map(|backup| RolledBackChain {
             region: backup.region,
             base_height: backup.get_entries().len() as u64,

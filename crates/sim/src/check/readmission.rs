@@ -83,6 +83,12 @@ impl Checker {
             .any(|chain| chain.checkpoint_tree.size() >= backup.chain.checkpoint_tree.size())
     }
 
+    /// Returns each log of `region` that a rebuild has replaced, with the height of its base.
+    pub fn list_retired_logs(&self, region: RegionId) -> Vec<(&[Entry], u64)> {
+        let histories = self.lost_histories.iter().filter(|history| history.region == region);
+        histories.map(|it| (&it.chain.entries[..], it.lost_heights.start() - 1)).collect()
+    }
+
     /// Returns whether each of `peers` has recorded `request`.
     pub fn have_recorded(&self, peers: &[RegionId], request: &ReadmissionRequest) -> bool {
         let get_epoch =
