@@ -28,7 +28,7 @@ const NEW_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 pub(crate) enum UpgradePlan {
     /// The ledger starts at the latest version.
     None,
-    /// Region 0 keeps the older release, so every activation must be refused.
+    /// Region 0 keeps the older release, so every activation that asks it must be refused.
     Partial,
     /// Every machine is upgraded by the end, and every region then activates the version.
     Complete,
@@ -172,8 +172,11 @@ impl World {
                     Stability,
                     "replica {address} stores an entry that its release cannot decode"
                 );
+                // An activation does not ask across a channel that an alarm has stopped.
+                let is_exempt = |accused| [RegionId(0), address.region].contains(&accused);
                 require!(
-                    self.scenario.upgrade_plan == UpgradePlan::Complete,
+                    self.scenario.upgrade_plan == UpgradePlan::Complete
+                        || self.checker.list_accused_regions().any(is_exempt),
                     Stability,
                     "replica {address} stores a version that region 0 does not support"
                 );

@@ -153,7 +153,7 @@ impl Checker {
     }
 
     /// Iterates over the regions that have had an alarm, with repetitions.
-    fn list_accused_regions(&self) -> impl Iterator<Item = RegionId> {
+    pub fn list_accused_regions(&self) -> impl Iterator<Item = RegionId> {
         self.rolled_back_epochs.iter().map(|it| it.0).chain(self.declared_regions.iter().copied())
     }
 
