@@ -160,7 +160,12 @@ impl World {
     }
 
     fn draw_loss(&mut self) -> PlannedLoss {
-        let region = self.draw_region();
+        // Only a region that is lost again has the log of a retired epoch.
+        let mut regions = self.genesis.region_ids();
+        let readmitted = regions.find(|&it| !self.checker.list_retired_logs(it).is_empty());
+        let readmitted =
+            readmitted.filter(|_| self.has_operator_errors() && self.random.draw_bool(0.7));
+        let region = readmitted.unwrap_or_else(|| self.draw_region());
         let mut deadline_us = self.now_us + self.random.draw_uniform(0..=4 * SECOND_US);
         if self.random.draw_bool(0.5) {
             self.isolate_region(region, deadline_us.min(self.scenario.safety_end_us));
@@ -301,11 +306,12 @@ impl World {
         }
         let (mut trial_logs, mut wrong_restore_count) = (Vec::new(), 0);
         if self.has_operator_errors() {
-            let kinds = [LogKind::Prefix, LogKind::DeposedLeader, LogKind::RetiredEpoch];
+            let kinds = [LogKind::Prefix, LogKind::DeposedLeader];
             // A region that is lost too would not answer.
-            let count = if skipped.is_none() { self.random.draw_uniform(1..=4) } else { 0 };
+            let count = if skipped.is_none() { self.random.draw_uniform(1..=3) } else { 0 };
             trial_logs = (0..count).map(|_| self.random.choose_item(&kinds)).collect();
-            wrong_restore_count = self.random.draw_uniform(0..=2);
+            trial_logs.extend(skipped.is_none().then_some(LogKind::RetiredEpoch));
+            wrong_restore_count = self.random.draw_uniform(1..=2);
         }
         LostRegion {
             request,

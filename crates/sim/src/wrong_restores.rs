@@ -93,9 +93,12 @@ impl World {
         rebuilds: [Vec<Entry>; 2],
     ) -> Result<WrongRestore, Violation> {
         let (region, voters) = (backup.region, self.list_voters(backup.region));
-        let mistakes =
-            [Mistake::OmittedRebuild, Mistake::SupersededRequest, Mistake::MixedRebuilds];
-        let mistake = mistakes[self.random.draw_index(if voters.len() > 1 { 3 } else { 2 })];
+        let mistake = match voters.len() > 1 && self.random.draw_bool(0.7) {
+            true => Mistake::MixedRebuilds,
+            false => {
+                self.random.choose_item(&[Mistake::OmittedRebuild, Mistake::SupersededRequest])
+            }
+        };
         tracing::info!(%region, ?mistake, "restored a region with the wrong blocks");
         request.epoch += u32::from(mistake == Mistake::SupersededRequest);
         let rebuild_terms = rebuilds.iter().map(|rebuild| rebuild[0].term).collect();
