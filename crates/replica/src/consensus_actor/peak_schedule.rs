@@ -50,8 +50,8 @@ struct Clocks {
     all_ns: u64,
     overtaking_ns: u64,
     /// A batch that needs over [`MAX_WAIT_NS`] is proposed within that time. Its excess delays only
-    /// the bank's later batches.
-    batches_ns: u64,
+    /// the bank's later batches of the same kind: local ones, or those with a cross-region transfer.
+    batches_ns: [u64; 2],
 }
 
 pub(super) struct PeakSchedule {
@@ -108,12 +108,13 @@ impl PeakSchedule {
         {
             return Release::Refused { retry_after_seconds: 1 };
         }
-        if !is_small && clocks.batches_ns > now_ns {
-            let seconds = (clocks.batches_ns - now_ns).div_ceil(1_000_000_000);
+        let batches_ns = &mut clocks.batches_ns[usize::from(is_cross_region)];
+        if !is_small && *batches_ns > now_ns {
+            let seconds = (*batches_ns - now_ns).div_ceil(1_000_000_000);
             return Release::Refused { retry_after_seconds: seconds as u32 };
         }
         if !is_small && cost_ns > duration_ns {
-            clocks.batches_ns = start_ns + cost_ns.min(MAX_COST_NS);
+            *batches_ns = start_ns + cost_ns.min(MAX_COST_NS);
         }
         clocks.all_ns = start_ns + duration_ns;
         if clocks.all_ns <= now_ns + PART_NS {

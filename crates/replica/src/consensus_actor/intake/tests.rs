@@ -112,6 +112,16 @@ fn largest_batches_get_a_quarter_of_a_narrow_link() {
 }
 
 #[test]
+fn excess_on_a_narrow_link_refuses_no_local_batch() {
+    let mut leader = Leader::new(20);
+    leader.submit(0, build_transfers(OTHER_BANK, 0, 1)).unwrap();
+    leader.submit(0, build_detailed_batch(1)).unwrap();
+    (0..2000).for_each(|_| _ = leader.run_round(false));
+    assert!(leader.submit(0, build_transfers(FLOODING_BANK, 1, 1000)).is_err());
+    leader.submit(0, build_transfers(FLOODING_BANK, 0, 1000)).unwrap();
+}
+
+#[test]
 fn batch_beside_another_bank_is_proposed_in_order_and_in_small_parts() {
     let (mut leader, batch) = (Leader::new(1000), build_transfers(FLOODING_BANK, 0, 5000));
     leader.submit(0, build_transfers(OTHER_BANK, 0, 1)).unwrap();
