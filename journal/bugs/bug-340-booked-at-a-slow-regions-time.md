@@ -7,16 +7,13 @@ was booked before it was sent, on the previous day's statement.
 
 **Cause.** Without a reference, blocks got the earlier of the two times. That keeps ledger time out of the future, but is a guess.
 
-**Fix.** While that earlier time is a minority's and a region is cut off, the leader books no money: requests get 503, and deliveries wait. Commands continue.
-Another region's sample, or a correction of either side, ends the wait. The first version also waited after every region had answered
-with a time of its own, or
-was silent because its own time was paused, which no link could end: simulator seeds 44500072 and 44501123.
+**Attempt, undone.** Commits 9663199d, 1411492b and 6392de6a made the leader book no money while that earlier time was a minority's and a region was cut off. The
+script then passed. But a reboot, a failed link and another region's wrong clocks stopped all local settlement for as long as the outage lasted, which is what the ledger
+exists to prevent. The simulator's liveness check failed for it on seeds 270 and 41003273, after two narrower conditions. A booking time that is early by a peer's error
+is the smaller harm, so the wait was removed.
 
-**Tests.** `region_behind_by_less_than_the_downtime_moves_no_booking_time`, which was an expected failure,
-`third_region_ends_a_dispute_for_either_side` and `disputed_time_books_no_money_and_delays_no_command`.
+**Open.** The region sees the same as after a shorter downtime with its own clocks ahead, so it can only wait, or guess. Guessing its own clocks can put ledger time into
+the future, which takes an operator's reset. Expected failure: `region_behind_by_less_than_the_downtime_moves_no_booking_time`.
 
-**Cost.** A reboot of a whole region, an unreachable region and one region's wrong clocks together stop settlement in the first.
-
-**Open** for a region with one peer. It sees the same as after a shorter downtime with its own clocks ahead, and no third region can
-decide. Waiting would stop it until a clock is corrected, and `restart_that_the_other_region_contradicts_decides_no_scheduled_payment`
-requires that it settles. Expected failure: `only_peer_behind_by_less_than_the_downtime_moves_no_booking_time`.
+**Left to try.** In the script, the slow region's own monotonic clocks contradict its time. If its sample said so, the rebooted region could ignore it. That
+needs a new message, and does not help if both regions have rebooted.

@@ -107,8 +107,6 @@ pub(super) struct RoundTime {
     pub is_behind: bool,
     /// Whether ledger time is after a time that may be the true one.
     pub is_ahead: bool,
-    /// Whether too few regions have `time_ms` for money to be booked at it. Deliveries then wait.
-    pub is_disputed: bool,
     /// The last executed block, and the settings as of that or a later one.
     pub settings: (u64, Arc<Administration>),
 }
@@ -485,8 +483,6 @@ impl Batcher {
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
         requests.iter().any(|request| match request {
-            Request::Transfer(_) | Request::Cancel(_) if time.is_disputed => true,
-            _ if time.is_disputed && request.is_supply_change() => true,
             _ if approvals::is_undecidable(request, time, self.approvals_height) => true,
             Request::Transfer(it) => {
                 time.is_undecidable(it) && it.credit_account.region() == self.region
@@ -522,7 +518,7 @@ impl Batcher {
     }
 
     fn can_propose_delivery_batch(&self) -> bool {
-        self.time.as_ref().is_some_and(|time| !time.is_disputed)
+        self.has_time()
             && self.unexecuted.iter().filter(|block| block.has_delivery_batch).count()
                 < MAX_UNEXECUTED_DELIVERY_BATCH_COUNT
     }

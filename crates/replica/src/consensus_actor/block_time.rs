@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use zledger_types::service::{ClockStatus, TimeSource};
-use zledger_types::{
-    CLOCK_TOLERANCE_MS, LedgerTime, LinkMode, Now, ProtocolVersion, RegionId, TimeBounds,
-};
+use zledger_types::{CLOCK_TOLERANCE_MS, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds};
 
 use super::batcher::RoundTime;
 use super::clock::{
@@ -104,16 +102,8 @@ impl ConsensusActor {
     /// are on their way.
     pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
         let is_waiting = self.poll_confirmation(now);
-        let view = self.context.history.get_view();
-        let cut_off_peers = self.context.genesis.region_ids().filter(|&region| {
-            let peer = &view.peers[region.index()];
-            region != self.context.region()
-                && peer.alarm.is_none()
-                && peer.link.mode == LinkMode::Autonomous
-        });
         let clock = self.context.clock.lock();
         let (mut status, has_reference) = (clock.estimate_own_time(now), clock.has_reference());
-        let is_disputed = clock.is_disputed(cut_off_peers, now);
         drop(clock);
         let is_paused = status.source == TimeSource::None;
         self.clock.paused_since_us.take_if(|_| !is_paused);
@@ -147,7 +137,6 @@ impl ConsensusActor {
             is_paused,
             is_behind,
             is_ahead: undecidable_deadlines_ms.start < ledger_ms,
-            is_disputed: is_disputed && !is_waiting,
             settings,
             undecidable_deadlines_ms,
         })

@@ -509,30 +509,3 @@ fn request_waits_while_its_day_or_the_expiry_of_an_approval_is_undecidable() {
         assert_eq!(actual, expected, "{times_ms:?}");
     }
 }
-
-#[test]
-fn disputed_time_books_no_money_and_delays_no_command() {
-    let create_disputed = || RoundTime { is_disputed: true, ..RoundTime::default() };
-    let transfer = Transfer {
-        id: TransferId([1; 16]),
-        debit_account: AccountId::from_bits(1),
-        credit_account: AccountId::from_bits(2),
-        amount: Amount::MAX,
-        currency: "EUR".parse().unwrap(),
-        reference: None,
-        deadline_ms: None,
-    };
-    assert!(is_refused_at(create_disputed(), &Request::Transfer(transfer.clone())));
-    assert!(is_refused_at(create_disputed(), &create_issuance()));
-    assert!(!is_refused_at(create_disputed(), &create_requests(0..1)[0]));
-
-    let holds = HoldBatch { transfers: vec![transfer], ..Default::default() };
-    let delivery = Command::DeliverHolds(RegionId(1), holds);
-    let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
-    batcher.advance_time(now, LAST_HEIGHT);
-    push_command(&mut batcher, &delivery);
-    batcher.set_time(Some(create_disputed()));
-    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), []);
-    batcher.set_time(Some(RoundTime::default()));
-    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 2, now), [delivery]);
-}

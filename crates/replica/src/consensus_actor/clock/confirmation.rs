@@ -7,7 +7,7 @@
 //! [`record`](super::record). A reference that no other region has had ends when they contradict it.
 
 use zledger_types::service::{ClockStatus, TimeSource};
-use zledger_types::{CLOCK_TOLERANCE_MS, Now, RegionId, TimeBounds};
+use zledger_types::{CLOCK_TOLERANCE_MS, Now, TimeBounds};
 
 use super::record::RESTORED_SAMPLE_KEY;
 use super::sample::{Reading, Sample, find_median};
@@ -155,31 +155,6 @@ impl RegionClock {
         })
     }
 
-    /// Returns whether, without a reference, blocks would get the earlier time of a minority of the
-    /// regions, while one of `cut_off_peers` has never answered. Either side may be wrong, and that
-    /// peer can decide it. Any other wait could end only by a correction of the clocks.
-    pub fn is_disputed(&self, mut cut_off_peers: impl Iterator<Item = RegionId>, now: Now) -> bool {
-        if !self.is_contradicted(now) || self.read_reference(now).is_some() {
-            return false;
-        }
-        let Some(agreed) = self.read_clocks(now).1 else { return false };
-        let regions = self.read_last_peers(now);
-        let has_majority = |reading: Reading| {
-            2 * regions.iter().filter(|it| it.is_near(reading)).count() > self.peer_count + 1
-        };
-        cut_off_peers.any(|peer| !self.regions.contains_key(&peer))
-            && regions.iter().any(|&it| agreed.is_ahead_of(it) && !has_majority(it))
-    }
-
-    /// Like [`Self::read_last_regions`], without the time that this region's own disks have.
-    fn read_last_peers(&self, now: Now) -> Vec<Reading> {
-        (self.list_last_region_samples(now))
-            .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
-            .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
-            .filter(|it| !self.is_disproved(*it, now))
-            .collect()
-    }
-
     fn find_later_global_time(&self, agreed: Reading, now: Now) -> Option<Reading> {
         self.find_global_time(agreed, now).filter(|it| it.is_ahead_of(agreed))
     }
@@ -260,7 +235,12 @@ impl RegionClock {
         if self.is_peer_confirmed || self.peer_count == 0 || self.has_witness(reference, now) {
             return false;
         }
-        is_opposed(reference, &self.read_last_peers(now))
+        let regions: Vec<_> = (self.list_last_region_samples(now))
+            .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
+            .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
+            .filter(|it| !self.is_disproved(*it, now))
+            .collect();
+        is_opposed(reference, &regions)
     }
 }
 

@@ -373,9 +373,9 @@ fn one_wrong_region_does_not_end_a_peer_confirmed_reference_that_was_recorded() 
     assert_eq!(measure_bounds(&restarted, 120_200), None);
 }
 
-/// Returns a region with correct clocks that reboots twice for 60 s, and each time samples only a
-/// region whose clocks have `offset_ms`. Also returns the elapsed time.
-fn reboot_beside_wrong_region(offset_ms: i64) -> (RegionClock, u64) {
+/// Returns the bounds of a region with correct clocks that reboots twice for 60 s, and each time
+/// samples only a region whose clocks have `offset_ms`.
+fn measure_bounds_beside_wrong_region(offset_ms: i64) -> Option<[i64; 2]> {
     let (mut clock, mut elapsed_ms) = (create_confirmed_clock(3), 200);
     for is_sampled_first in [false, true] {
         let record = clock.create_record((0, elapsed_ms), 1, create_now(elapsed_ms, 0)).unwrap();
@@ -392,11 +392,6 @@ fn reboot_beside_wrong_region(offset_ms: i64) -> (RegionClock, u64) {
         elapsed_ms += 2 * HOUR_MS as u64;
         sample_voters(&mut clock, elapsed_ms, &[0; 3]);
     }
-    (clock, elapsed_ms)
-}
-
-fn measure_bounds_beside_wrong_region(offset_ms: i64) -> Option<[i64; 2]> {
-    let (clock, elapsed_ms) = reboot_beside_wrong_region(offset_ms);
     measure_bounds(&clock, elapsed_ms)
 }
 
@@ -406,51 +401,12 @@ fn region_behind_a_peer_confirmed_time_contradicts_no_clocks_after_a_reboot() {
     assert_eq!(measure_bounds_beside_wrong_region(HOUR_MS), Some([0, HOUR_MS + 100]));
 }
 
-/// The region sees the same as after a shorter downtime with its own clocks ahead.
-fn assert_no_early_booking(peer_count: usize) {
-    let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
-    clock.peer_count = peer_count;
-    let bounds = measure_bounds(&clock, elapsed_ms);
-    assert!(
-        clock.is_disputed((2..=peer_count as u8).map(RegionId), create_now(elapsed_ms, 0))
-            || bounds.is_none_or(|it| it[0] >= -1000),
-        "transfers are booked early: {bounds:?}"
-    );
-}
-
-#[test]
-fn region_behind_by_less_than_the_downtime_moves_no_booking_time() {
-    assert_no_early_booking(2);
-}
-
+/// A known issue. The region sees the same as after a shorter downtime with its own clocks ahead.
 #[test]
 #[should_panic(expected = "transfers are booked early")]
-fn only_peer_behind_by_less_than_the_downtime_moves_no_booking_time() {
-    assert_no_early_booking(1);
-}
-
-#[test]
-fn third_region_ends_a_dispute_for_either_side() {
-    for third_offset_ms in [0, -20_000] {
-        let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
-        sample_regions(&mut clock, elapsed_ms, &[-20_000, third_offset_ms]);
-        sample_voters(&mut clock, elapsed_ms + 200, &[0; 3]);
-        assert!(!clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms + 200, 0)));
-        let error_ms = measure_error(&clock, elapsed_ms + 200, 0).1;
-        assert!(error_ms.abs_diff(third_offset_ms) <= 1000, "{error_ms}");
-    }
-    let (mut clock, elapsed_ms) = reboot_beside_wrong_region(-20_000);
-    sample_regions(&mut clock, elapsed_ms, &[-20_000, 20_000]);
-    sample_voters(&mut clock, elapsed_ms + 200, &[0; 3]);
-    assert!(
-        !clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms + 200, 0)),
-        "no region is left to ask"
-    );
-    let (clock, elapsed_ms) = reboot_beside_wrong_region(HOUR_MS);
-    assert!(
-        !clock.is_disputed([RegionId(2)].into_iter(), create_now(elapsed_ms, 0)),
-        "its own time is the earlier one"
-    );
+fn region_behind_by_less_than_the_downtime_moves_no_booking_time() {
+    let bounds = measure_bounds_beside_wrong_region(-20_000);
+    assert!(bounds.is_none_or(|it| it[0] >= -1000), "transfers are booked early: {bounds:?}");
 }
 
 #[test]
