@@ -50,9 +50,7 @@ the later of their times counts, so one wrong region still lengthens the skip. T
 | A new replicated mark, with a reason of its own | It needs version 5, and a rule in every verifier |
 | **Keep them unsent, and cancel them once the destination has confirmed a head** | Chosen. It uses only commands of version 4, and is what a readmission does |
 
-The first block sets the link's send limit to the holds in the tree. Each leader's gateway keeps it there while an unsent hold has a time at or before the base's, and cancels those.
+The first block sets the link's send limit to the holds in the tree. Each leader's gateway keeps it there while an unsent hold is [from a block up to the base](bugs/bug-411-time-reset-defeats-lost-cancellations.md), and cancels those.
 
 **Cost.** Every hold that was unsent in the base is refunded, which after a backup from an outage is its whole backlog. `region recover` [lists them](bugs/bug-457-unlisted-refunds-of-a-restore.md).
 Later holds wait for those refunds.
-
-**Limit.** While the ledger's time stands still at the base's, later holds count as earlier ones, and are refunded too.

@@ -16,5 +16,3 @@ does not overwrite it. A failure is a warning, and `refunded_count` is then null
 **Test.** `cancellations::recovery_lists_exactly_the_holds_that_it_refunds`.
 
 **Cost.** One request for each other region and each 65,536 holds, during which the region is still down. Each executes the uncommitted end of the log again. The list is kept in memory.
-
-**Limit.** A hold that is accepted after the recovery while the ledger's time stands still at the base's is refunded too, and is not listed.

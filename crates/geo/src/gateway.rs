@@ -58,8 +58,6 @@ pub struct GatewayConfig {
 pub struct BlockLoss {
     /// The block's height.
     pub base_height: u64,
-    /// Its Unix time.
-    pub base_time_ms: u64,
 }
 
 /// What the region's drain pacer needs to know.
@@ -126,7 +124,7 @@ impl<S: GatewayStore> Gateway<S> {
         let peers = (genesis.region_ids().filter(|id| *id != region)).map(|id| {
             let mut peer =
                 Peer::new((region, id), incarnation, (settings, min_planned_backlog), &view, now);
-            peer.lost_cancellations = (last_loss.map(|it| LostCancellations::new(it.base_time_ms)))
+            peer.lost_cancellations = (last_loss.map(|it| LostCancellations::new(it.base_height)))
                 .filter(|_| view.administration.protocol_version >= ProtocolVersion::V4);
             (id, peer)
         });

@@ -22,8 +22,8 @@ const RETRY_DELAY_MS: u64 = 1000;
 
 /// The refunds for one peer.
 pub(crate) struct LostCancellations {
-    /// The holds with at most this time precede the loss.
-    base_time_ms: u64,
+    /// The holds of the blocks up to this height precede the loss.
+    base_height: u64,
     /// No earlier channel batch has such a hold that is still open.
     next_index: u64,
     /// The sequence number of the last such hold that was found, and the time of the next attempt.
@@ -31,8 +31,8 @@ pub(crate) struct LostCancellations {
 }
 
 impl LostCancellations {
-    pub fn new(base_time_ms: u64) -> Self {
-        Self { base_time_ms, next_index: 0, pending: None }
+    pub fn new(base_height: u64) -> Self {
+        Self { base_height, next_index: 0, pending: None }
     }
 
     /// Returns whether every hold from before the loss is cancelled or in the tree. `view` must
@@ -65,9 +65,9 @@ impl LostCancellations {
                 },
                 false => open_batch.clone(),
             };
-            let offsets = 0..batch.transfers.len();
-            let count =
-                offsets.take_while(|&it| batch.get_time_ms(it) <= self.base_time_ms).count();
+            let Some(count) = get_if_loaded(self.count_earlier_holds(&batch, store))? else {
+                break;
+            };
             let is_last = index >= indexes.end || count < batch.transfers.len();
             let holds = (batch.first_sequence..).zip(batch.transfers).take(count);
             let holds = (holds.filter(|(sequence, _)| view.masks.find_reason(*sequence).is_none()))
@@ -89,5 +89,25 @@ impl LostCancellations {
             }
         }
         Ok(false)
+    }
+
+    /// Returns how many holds of `batch` precede the loss. Their times do not tell, because the
+    /// ledger's time can stand still or be reset.
+    fn count_earlier_holds(
+        &self,
+        batch: &HoldBatch,
+        store: &impl GatewayStore,
+    ) -> io::Result<usize> {
+        let mut offsets = 0..batch.transfers.len();
+        // One lookup decides each channel batch but the last.
+        let mut offset = offsets.end.saturating_sub(1);
+        while !offsets.is_empty() {
+            match store.is_ordered_after(batch.transfers[offset].get_key(), self.base_height)? {
+                true => offsets.end = offset,
+                false => offsets.start = offset + 1,
+            }
+            offset = offsets.start.midpoint(offsets.end);
+        }
+        Ok(offsets.start)
     }
 }

@@ -61,6 +61,10 @@ pub trait GatewayStore: Clone {
         height: u64,
     ) -> io::Result<Option<EventRangeProof>>;
 
+    /// Returns whether the request `key`, which this region has executed, is in a block above
+    /// `height`. A store that cannot tell yet must give [`io::ErrorKind::WouldBlock`].
+    fn is_ordered_after(&self, key: RequestKey, height: u64) -> io::Result<bool>;
+
     /// Returns whether a read of checkpoint `number` would not wait for a disk. If not, the store
     /// loads it.
     fn prepare_checkpoint(&self, _number: u64) -> bool {

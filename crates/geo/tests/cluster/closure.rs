@@ -50,7 +50,7 @@ fn resume_region(cluster: &mut Cluster, region: usize) {
     submit_action(cluster, region, AdminAction::ResumeLocalWrites);
 }
 
-fn record_verdict(
+pub fn record_verdict(
     cluster: &mut Cluster,
     (source, destination): (usize, usize),
     ending: HoldEnding,

@@ -2,18 +2,19 @@
 
 use zledger_geo::BlockLoss;
 use zledger_types::{
-    Checkpoint, Command, Control, LinkMode, ProtocolVersion, RegionId, get_unix_ms,
+    AdminAction, Checkpoint, Command, Control, HoldEnding, LinkMode, ProtocolVersion, RegionId,
+    get_unix_ms,
 };
 
+use crate::closure::{record_verdict, submit_action};
 use crate::harness::Cluster;
 use crate::restore::{declare_loss, mark_as_restored};
 
 /// Restores `region` to `height`, as a recovery that accepts the loss of the later blocks does.
 fn restore_with_loss(cluster: &mut Cluster, region: usize, height: u64) {
     let state = &mut cluster.regions[region];
-    let base_time_ms = get_unix_ms(state.log[height as usize - 1].time_ms);
     state.config.restore_height = height + 1;
-    state.config.last_loss = Some(BlockLoss { base_height: height, base_time_ms });
+    state.config.last_loss = Some(BlockLoss { base_height: height });
     cluster.allow_several_exclusions();
     cluster.allow_divergent_checkpoints();
     cluster.restore_region(region, height);
@@ -132,6 +133,18 @@ fn no_number_is_skipped_after_power_cuts_and_the_loss_of_a_minority() {
     }
 }
 
+/// Restores region 0 to its present height, at which it has sent none of its holds for region 1.
+fn restore_with_unsent_holds(cluster: &mut Cluster) {
+    let (height, link) = (cluster.regions[0].view.height, cluster.regions[0].view.peers[1].link);
+    restore_with_loss(cluster, 0, height);
+    let first_block = [
+        Control::SetHeadConfirmed(RegionId(1), false),
+        Control::SetLinkState(RegionId(1), link.with_send_limit(0)),
+    ];
+    cluster.regions[0].pending.commands.extend(first_block.map(Command::Control));
+    cluster.run_for(1000);
+}
+
 /// The 700 holds fill two channel batches, and a part of the open one.
 #[test]
 fn holds_that_the_lost_blocks_may_have_cancelled_are_refunded_and_later_ones_are_sent() {
@@ -143,15 +156,7 @@ fn holds_that_the_lost_blocks_may_have_cancelled_are_refunded_and_later_ones_are
             .run_until(10_000, |it| it.regions[0].view.peers[1].link.mode == LinkMode::Autonomous);
         (0..700).for_each(|_| cluster.submit_transfer(0, 1));
         cluster.run_for(1000);
-        let (height, link) =
-            (cluster.regions[0].view.height, cluster.regions[0].view.peers[1].link);
-        restore_with_loss(&mut cluster, 0, height);
-        let first_block = [
-            Control::SetHeadConfirmed(RegionId(1), false),
-            Control::SetLinkState(RegionId(1), link.with_send_limit(0)),
-        ];
-        cluster.regions[0].pending.commands.extend(first_block.map(Command::Control));
-        cluster.run_for(1000);
+        restore_with_unsent_holds(&mut cluster);
         (0..9).for_each(|_| cluster.submit_transfer(0, 1));
         cluster.run_for(40_000);
         assert_eq!(cluster.regions[0].view.peers[1].refunded_count, 0, "no head is confirmed");
@@ -164,6 +169,89 @@ fn holds_that_the_lost_blocks_may_have_cancelled_are_refunded_and_later_ones_are
         cluster
             .run_until(60_000, |it| it.regions[0].view.peers[1].link.mode == LinkMode::Connected);
     }
+}
+
+/// Corrects the clocks of `region`, which must be ahead, and resets its time.
+fn reset_time(cluster: &mut Cluster, region: usize) {
+    cluster.clock_offsets_ms[region] = 0;
+    submit_action(cluster, region, AdminAction::ResetTime);
+    cluster.run_for(1000);
+    let time_ms = get_unix_ms(cluster.regions[region].ledger.time_ms());
+    assert!(time_ms <= cluster.get_now().unix_ms, "the time is reset");
+}
+
+/// The base has 300 holds, half of them with a time in the future. 300 follow it.
+#[test]
+fn holds_are_refunded_after_a_loss_by_their_height_and_not_by_their_time() {
+    #[derive(Debug, PartialEq)]
+    enum Reset {
+        BeforeLoss,
+        AfterLoss,
+        Never,
+    }
+    let submit_holds = |cluster: &mut Cluster, count| {
+        (0..count).for_each(|_| cluster.submit_transfer(0, 1));
+        cluster.run_for(1000);
+    };
+    for reset in [Reset::BeforeLoss, Reset::AfterLoss, Reset::Never] {
+        let mut cluster = Cluster::new(2, 200, 1);
+        cluster.run_for(3000);
+        cluster.network.cut_links(|_, _| true);
+        cluster
+            .run_until(10_000, |it| it.regions[0].view.peers[1].link.mode == LinkMode::Autonomous);
+        cluster.clock_offsets_ms[0] = 3_600_000;
+        submit_holds(&mut cluster, 150);
+        cluster.clock_offsets_ms[0] = 0;
+        if reset == Reset::BeforeLoss {
+            reset_time(&mut cluster, 0);
+        }
+        submit_holds(&mut cluster, 150);
+        restore_with_unsent_holds(&mut cluster);
+        if reset == Reset::AfterLoss {
+            reset_time(&mut cluster, 0);
+        }
+        submit_holds(&mut cluster, 300);
+        cluster.change_leader(0);
+        cluster.network.heal_links();
+        cluster.run_until(60_000, Cluster::is_drained);
+        // The destination refuses every tenth hold that it receives.
+        assert_eq!(cluster.regions[0].view.peers[1].refunded_count, 300 + 30, "{reset:?}");
+        assert_eq!(cluster.regions[1].view.peers[0].decided_count, 600, "{reset:?}");
+    }
+}
+
+/// A known issue: a stopped channel ignores the send limit, and its destination confirms no head.
+#[test]
+#[should_panic(expected = "a hold that the lost blocks may have cancelled is released")]
+fn hold_that_the_lost_blocks_may_have_cancelled_is_refunded_after_a_declared_loss() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(1);
+    cluster.run_until(10_000, |it| it.regions[0].view.peers[1].link.mode == LinkMode::Autonomous);
+    cluster.submit_transfer(0, 1);
+    cluster.run_for(1000);
+    restore_with_unsent_holds(&mut cluster);
+    cluster.exclude_region(1);
+    declare_loss(&mut cluster, 1);
+    cluster.run_for(5000);
+    record_verdict(&mut cluster, (0, 1), HoldEnding::Release);
+    cluster.run_until(60_000, Cluster::is_drained);
+    let refunded_count = cluster.regions[0].view.peers[1].refunded_count;
+    assert_eq!(refunded_count, 1, "a hold that the lost blocks may have cancelled is released");
+}
+
+/// A known issue: the skip counts from the time of the last surviving checkpoint.
+#[test]
+#[should_panic(expected = "has two values")]
+fn lost_numbers_are_skipped_if_the_last_surviving_checkpoint_is_in_the_future() {
+    let mut cluster = Cluster::new(1, 200, 1);
+    cluster.clock_offsets_ms[0] = 3_600_000;
+    cluster.run_for(3000);
+    let height = cluster.regions[0].view.height;
+    reset_time(&mut cluster, 0);
+    cluster.run_for(100_000);
+    let published = cluster.regions[0].list_checkpoints();
+    restore_with_loss(&mut cluster, 0, height);
+    assert_no_number_is_reused(&mut cluster, 0, &published);
 }
 
 #[test]

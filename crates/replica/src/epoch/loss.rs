@@ -4,12 +4,11 @@ use std::io;
 
 use zledger_consensus::{LogSource, get_epoch_number};
 use zledger_geo::BlockLoss;
-use zledger_types::encoding::Format;
-use zledger_types::{Command, Control, get_unix_ms};
+use zledger_types::{Command, Control};
 
 use super::LOSSLESS_TEXT;
 use crate::context::Context;
-use crate::history::{BlockRecord, decode_block};
+use crate::history::decode_block;
 
 /// Returns the last loss whose base is at least `min_height`. The replica must have executed the
 /// base of its epoch. No archived block is read: an epoch that starts among those counts as a loss.
@@ -34,16 +33,7 @@ pub(crate) fn find_last_loss(context: &Context, min_height: u64) -> io::Result<O
         is_lossless = heights.start >= log.get_first_index()
             && is_lossless_epoch(log, heights.start..=last_height)?;
     }
-    if base_height < min_height {
-        return Ok(None);
-    }
-    let time_ms = match base_height.checked_sub(1) {
-        Some(index) => {
-            BlockRecord::decode(&context.history.files.blocks.records.read(index)?)?.header.time_ms
-        }
-        None => 0,
-    };
-    Ok(Some(BlockLoss { base_height, base_time_ms: get_unix_ms(time_ms) }))
+    Ok((base_height >= min_height).then_some(BlockLoss { base_height }))
 }
 
 /// Returns whether the first block among an epoch's `heights` states that nothing is lost. An epoch

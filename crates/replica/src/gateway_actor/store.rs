@@ -56,6 +56,18 @@ impl HistoryStore {
         })
     }
 
+    /// Gives [`io::ErrorKind::WouldBlock`] if `lookup` needs the archive, so that it is repeated.
+    fn try_lookup<T>(
+        &self,
+        lookup: impl FnOnce(&mut HistoryReader<'_>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut reader = HistoryReader::new(&self.context.history);
+        match run_with_deferred_loads(|| lookup(&mut reader)) {
+            Err(error) if is_archive_error(&error) => Err(io::ErrorKind::WouldBlock.into()),
+            result => result,
+        }
+    }
+
     fn read_stored_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
         let file = self.context.history.files.get_stream(peer, stream);
         self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
@@ -113,12 +125,11 @@ impl GatewayStore for HistoryStore {
         next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
-        let mut reader = HistoryReader::new(&self.context.history);
-        match run_with_deferred_loads(|| reader.prove_decisions(source, key, next_keys, height)) {
-            // The peer repeats its query.
-            Err(error) if is_archive_error(&error) => Err(io::ErrorKind::WouldBlock.into()),
-            result => result,
-        }
+        self.try_lookup(|reader| reader.prove_decisions(source, key, next_keys, height))
+    }
+
+    fn is_ordered_after(&self, key: RequestKey, height: u64) -> io::Result<bool> {
+        self.try_lookup(|reader| reader.is_ordered_after(key, height))
     }
 
     /// Any other error stops the replica. [`Self::read_checkpoint`] could miss it, because a load

@@ -416,6 +416,28 @@ impl<'a> HistoryReader<'a> {
         Ok(first)
     }
 
+    /// See [`GatewayStore::is_ordered_after`](zledger_geo::GatewayStore::is_ordered_after). It reads
+    /// an event, which may be archived, only if the hash of `key` occurs on both sides of `height`.
+    pub fn is_ordered_after(&mut self, key: RequestKey, height: u64) -> io::Result<bool> {
+        // Until a start has verified the index, lookups find nothing.
+        if self.height < self.view.height {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let (mut has_earlier, mut has_later) = (false, false);
+        let hash = self.history.hash_key(Side::Source, key);
+        self.history.index.lookup_batch(&[hash], |_, packed| {
+            let is_later = unpack_position(packed).height > height;
+            has_later |= is_later;
+            has_earlier |= !is_later;
+        })?;
+        if has_earlier && has_later {
+            self.find_events(Side::Source, &[key], |_, position, _| {
+                has_later = position.height > height;
+            })?;
+        }
+        Ok(has_later)
+    }
+
     /// Proves a transfer's first `event`, which is at `position`, and the end of its hold, as far
     /// as the header tree of `height` covers them. The reader must cover `height`.
     pub fn prove_steps(

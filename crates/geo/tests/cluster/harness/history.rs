@@ -1,7 +1,7 @@
 //! A region's derived files, in memory.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -13,7 +13,7 @@ use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Block, BlockHeader, Checkpoint, Event, EventRangeProof, Hash, HoldBatch,
-    MAX_CHANNEL_BATCH_SIZE, PrefixProof, RegionId, RequestKey, Stream, Tree, TreeHead,
+    MAX_CHANNEL_BATCH_SIZE, PrefixProof, RegionId, Request, RequestKey, Stream, Tree, TreeHead,
 };
 
 pub type ChannelBatchEdit = fn(&mut [HoldBatch]);
@@ -26,6 +26,7 @@ struct Files {
     headers: MemoryTree,
     /// The blocks that have a decision.
     deciding_blocks: Vec<(BlockHeader, Vec<Event<'static>>)>,
+    request_heights: HashMap<RequestKey, u64>,
     streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
     /// For each peer, the hold batches below this index are discarded.
     first_hold_indexes: Vec<u64>,
@@ -41,6 +42,9 @@ impl History {
     pub fn append_block(&self, ledger: &Ledger, block: &Block, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
+        for key in block.requests.iter().filter_map(Request::get_key) {
+            files.request_heights.entry(key).or_insert(execution.header.height);
+        }
         let mut events = Vec::new();
         execution.results.visit_events(block, |event| events.push(event.into_owned()));
         if events.iter().any(|event| matches!(event, Event::Decision { .. })) {
@@ -177,6 +181,10 @@ impl GatewayStore for History {
             let (events, first_index) = (events[start..end].to_vec(), start as u32);
             Some(EventRangeProof { events, first_index, event_hashes, header, header_hashes })
         }))
+    }
+
+    fn is_ordered_after(&self, key: RequestKey, height: u64) -> io::Result<bool> {
+        Ok(self.0.borrow().request_heights[&key] > height)
     }
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

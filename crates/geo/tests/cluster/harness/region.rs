@@ -9,8 +9,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request, Signer,
-    SupplyChange, Transfer, TransferId, Tree,
+    Genesis, Head, LedgerTime, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request,
+    Signer, SupplyChange, Transfer, TransferId, Tree,
 };
 
 use super::history::{ChannelBatchEdit, History};
@@ -187,8 +187,9 @@ impl Region {
         if !is_signing_point && requests.is_empty() && commands.is_empty() {
             return None;
         }
+        let time = LedgerTime { epoch: self.view.administration.time_epoch, unix_ms: now.unix_ms };
         let execution = self.execute_block(Block {
-            time_ms: now.unix_ms,
+            time_ms: time.pack(),
             is_signing_point,
             requests,
             commands,
