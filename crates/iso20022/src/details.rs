@@ -16,14 +16,28 @@ const MAX_ACCOUNT_LENGTH: usize = 34;
 /// What surrounds each transaction of one message.
 #[derive(Debug)]
 pub(crate) struct MessageFrame {
-    prefix: Vec<u8>,
+    /// With the texts as they were sent, and with trimmed ones.
+    prefixes: [Vec<u8>; 2],
     suffix: Vec<u8>,
 }
 
 impl MessageFrame {
     /// `message_name` is the type and version of `message`, whose group header is `header`.
     pub fn new(message: &Element, header: &Element, message_name: &str) -> Self {
-        let (mut prefix, mut suffix) = (Vec::new(), Vec::new());
+        let mut suffix = Vec::new();
+        XmlWriter(&mut suffix).close(&format!("Document/{}", message.name));
+        let prefixes =
+            [false, true].map(|it| Self::encode_prefix(message, header, message_name, it));
+        Self { prefixes, suffix }
+    }
+
+    fn encode_prefix(
+        message: &Element,
+        header: &Element,
+        message_name: &str,
+        is_trimmed: bool,
+    ) -> Vec<u8> {
+        let mut prefix = Vec::new();
         let writer = &mut XmlWriter(&mut prefix);
         writer.open_root(message_name);
         writer.open(&message.name);
@@ -33,12 +47,11 @@ impl MessageFrame {
                     "NbOfTxs" => writer.write_text("NbOfTxs", "1"),
                     // They would reveal the other payments of the message.
                     "CtrlSum" | "TtlIntrBkSttlmAmt" => {}
-                    _ => writer.copy_element(child, &header.namespace),
+                    _ => writer.copy_element(child, &header.namespace, is_trimmed),
                 }
             }
         });
-        XmlWriter(&mut suffix).close(&format!("Document/{}", message.name));
-        Self { prefix, suffix }
+        prefix
     }
 }
 
@@ -47,18 +60,28 @@ impl MessageFrame {
 pub(crate) struct PaymentDocument {
     frame: Arc<MessageFrame>,
     transaction: Vec<u8>,
+    is_trimmed: bool,
 }
 
 impl PaymentDocument {
+    /// Trims the texts only if their surrounding white space would exceed the limit.
     pub fn new(frame: Arc<MessageFrame>, element: &Element) -> Self {
-        let mut transaction = Vec::with_capacity(1024);
-        XmlWriter(&mut transaction).copy_element(element, &element.namespace);
-        Self { frame, transaction }
+        let encode = |frame, is_trimmed| {
+            let mut transaction = Vec::with_capacity(1024);
+            XmlWriter(&mut transaction).copy_element(element, &element.namespace, is_trimmed);
+            Self { frame, transaction, is_trimmed }
+        };
+        let document = encode(frame, false);
+        if document.check_length().is_ok() { document } else { encode(document.frame, true) }
+    }
+
+    fn list_parts(&self) -> [&[u8]; 3] {
+        [&self.frame.prefixes[usize::from(self.is_trimmed)], &self.transaction, &self.frame.suffix]
     }
 
     /// Returns the length of the text, or the rejection of a payment that exceeds the limit.
     pub fn check_length(&self) -> Result<usize, StatusReason> {
-        let length = self.frame.prefix.len() + self.transaction.len() + self.frame.suffix.len();
+        let length = self.list_parts().iter().map(|part| part.len()).sum();
         if length <= MAX_DETAILS_BYTES {
             return Ok(length);
         }
@@ -68,7 +91,7 @@ impl PaymentDocument {
     }
 
     pub fn to_text(&self) -> Arc<str> {
-        let bytes = [&self.frame.prefix[..], &self.transaction, &self.frame.suffix].concat();
+        let bytes = self.list_parts().concat();
         str::from_utf8(&bytes).expect("the writer appends only text").into()
     }
 }

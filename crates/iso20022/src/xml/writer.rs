@@ -26,8 +26,9 @@ impl XmlWriter<'_> {
     }
 
     /// Writes `element` without prefixes or indentation, in a parent of `parent_namespace`. The
-    /// output is incomplete if the buffer ends up above [`MAX_DETAILS_BYTES`].
-    pub fn copy_element(&mut self, element: &Element, parent_namespace: &str) {
+    /// output is incomplete if the buffer ends up above [`MAX_DETAILS_BYTES`]. With `is_trimmed`, a text
+    /// loses its surrounding white space, and a blank one becomes one space.
+    pub fn copy_element(&mut self, element: &Element, parent_namespace: &str, is_trimmed: bool) {
         self.append(["<", &element.name]);
         if *element.namespace != *parent_namespace {
             self.append([" xmlns=\"", &escape(&*element.namespace), "\""]);
@@ -36,13 +37,17 @@ impl XmlWriter<'_> {
             self.append([" Ccy=\"", &escape(element.currency.as_str()), "\""]);
         }
         self.append([">"]);
-        self.append_sender_text(element.get_untrimmed_text());
+        self.append_sender_text(match (element.get_untrimmed_text(), element.get_text()) {
+            (text, _) if !is_trimmed || text.is_empty() => text,
+            (_, "") => " ",
+            (_, trimmed) => trimmed,
+        });
         for child in &element.children {
             // A long namespace is repeated for each child that differs from its parent.
             if self.0.len() > MAX_DETAILS_BYTES {
                 return;
             }
-            self.copy_element(child, &element.namespace);
+            self.copy_element(child, &element.namespace, is_trimmed);
         }
         self.append(["</", &element.name, ">"]);
     }

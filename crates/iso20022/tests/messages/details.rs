@@ -79,6 +79,19 @@ fn text_of_only_white_space_does_not_become_empty() {
 }
 
 #[test]
+fn padding_is_removed_only_if_it_exceeds_the_limit() {
+    let format_with_texts = |text: &str, count| {
+        let texts = format!("<Ustrd>{text}</Ustrd>").repeat(count) + "<Ustrd> </Ustrd>";
+        edit_message(&[("</CdtTrfTxInf>", &format!("<RmtInf>{texts}</RmtInf></CdtTrfTxInf>"))])
+    };
+    let padded = &*format!("{:<140}", "text");
+    for (count, expected_text) in [(3, padded), (30, "text")] {
+        let details = get_details(&format_with_texts(padded, count));
+        assert_eq!(details, format_with_texts(expected_text, count));
+    }
+}
+
+#[test]
 fn payment_above_the_limit_is_rejected_and_not_truncated() {
     let texts = "<Ustrd>text</Ustrd>".repeat(1000);
     let message =
