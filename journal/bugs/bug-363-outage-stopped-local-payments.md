@@ -6,7 +6,7 @@
 
 **Cause.** The home region knew which banks another region had debited, but not for which payments. The key of a version 1 payment treated a placeholder as an id.
 
-**Fix.** Each replica of the home region stores the fingerprints of those payments, and asks only on a match. With a placeholder, the old record's digest must also show equal content. See [the design](../iso20022.md#one-uetr-in-regions-that-reach-each-other).
+**Fix.** Each replica of the home region stores the fingerprints of those payments, and asks only on a match. With a placeholder, the old record must also have the payee's bank or the content ([bug 437](bug-437-version-1-payment-resent-with-other-content.md)). See [the design](../iso20022.md#one-uetr-in-regions-that-reach-each-other).
 
 **Test.** `outage_stops_no_new_payment_of_a_bank_that_another_region_has_debited`, `a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`.
 

@@ -273,7 +273,7 @@ impl Resolver<'_> {
             self.find_latest_record(key).filter(|&(day, _)| day >= earliest_day).map(|it| it.1)
         });
         let id = shared_id.or_else(|| self.find_substituted_record(instruction));
-        let id = id.or_else(|| self.find_record_with_content(instruction));
+        let id = id.or_else(|| self.find_record_with_amount(instruction));
         let Some(id) = id.or_else(|| self.find_fallback_record(instruction)) else {
             return match is_in_scope {
                 true if instruction.needs_home_region(self.context) => withhold_payment(
@@ -325,14 +325,22 @@ impl Resolver<'_> {
         (has_type && is_substitute_id(id, transfer)).then_some(transfer.id)
     }
 
-    /// Finds an old record of the payment's amount that has its content, or may have it.
-    fn find_record_with_content(&self, instruction: &Instruction) -> Option<TransferId> {
+    /// Finds an old record of the payment's amount that may have its content, or its `TxId`.
+    fn find_record_with_amount(&self, instruction: &Instruction) -> Option<TransferId> {
+        let summary_key = instruction.compute_placeholder_summary_key();
+        let may_have_payee_of = |transfer: &Transfer| {
+            instruction.payee_bank.is_none_or(|bank| bank == transfer.credit_account.bank())
+        };
         instruction.list_amount_keys().into_iter().find_map(|key| {
             let transfers = self.transfers.get_by_key(key);
             let is_truncated = transfers.len() >= MAX_COMPARED_RECORD_COUNT;
+            // A resend with the `TxId` that a summary omits can have any other content.
+            let is_similar = |it: &Transfer| {
+                (Some(key) == summary_key && may_have_payee_of(it))
+                    || instruction.may_have_content_of(it)
+            };
             let can_be_original = |it: &&&Transfer| {
-                is_truncated
-                    || (!self.resent_ids.contains(&it.id) && instruction.may_have_content_of(it))
+                is_truncated || (!self.resent_ids.contains(&it.id) && is_similar(it))
             };
             transfers.iter().find(can_be_original).map(|it| it.id)
         })
@@ -442,22 +450,25 @@ impl Instruction {
         keys
     }
 
-    /// Returns the keys of the old records that share only the amount with this payment, and can be its
-    /// original if they also have its content.
+    /// Returns the keys of the old records that share only the amount with this payment.
     fn list_amount_keys(&self) -> Vec<PaymentKey> {
         let Self { ref details, amount, currency, origin, .. } = *self;
-        let has_id = details.get_end_to_end_id().is_some();
-        let attributes = [
-            // The copy has added or dropped `EndToEndId`.
-            origin.is_flagged.then_some(match has_id {
-                true => UnknownContent(amount, currency),
-                false => UnknownMessageContent(amount, currency),
-            }),
-            (!has_id && details.uetr.is_none())
-                .then(|| SummaryWithUetr(details.get_end_to_end_prefix(), amount, currency)),
-        ];
-        let attributes = attributes.into_iter().flatten();
-        attributes.map(|it| it.compute_key(details.payment_type, false)).collect()
+        // The copy has added or dropped `EndToEndId`.
+        let attribute = origin.is_flagged.then_some(match details.get_end_to_end_id() {
+            Some(_) => UnknownContent(amount, currency),
+            None => UnknownMessageContent(amount, currency),
+        });
+        let key = attribute.map(|it| it.compute_key(details.payment_type, false));
+        key.into_iter().chain(self.compute_placeholder_summary_key()).collect()
+    }
+
+    /// Returns the key of the summaries with this payment's placeholder and amount, if it has no UETR.
+    fn compute_placeholder_summary_key(&self) -> Option<PaymentKey> {
+        let Self { ref details, amount, currency, .. } = *self;
+        (details.get_end_to_end_id().is_none() && details.uetr.is_none()).then(|| {
+            SummaryWithUetr(details.get_end_to_end_prefix(), amount, currency)
+                .compute_key(details.payment_type, false)
+        })
     }
 
     /// Returns whether the payment would be recorded or rejected, although another region may have it.

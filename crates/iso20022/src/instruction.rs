@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zledger_types::service::{Status, TransferRecord};
 use zledger_types::{
-    Amount, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Transfer,
+    Amount, BankId, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Transfer,
     TransferId, is_placeholder,
 };
 
@@ -52,6 +52,9 @@ pub struct Instruction {
     pub(crate) placeholder_id: Option<TransferId>,
     /// The transfer id of which `TxId` can be the substitute in a statement.
     pub(crate) substitute_id: Option<TransferId>,
+    /// The bank of the credit account, if [`Router::set_payee_banks`](crate::Router::set_payee_banks)
+    /// has found one.
+    pub(crate) payee_bank: Option<BankId>,
     pub(crate) resolution: Resolution,
 }
 

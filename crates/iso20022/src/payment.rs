@@ -235,6 +235,7 @@ impl PaymentReader<'_> {
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 substitute_id: ids.parse_substitute_id(),
+                payee_bank: None,
                 resolution: Resolution::New,
             }
         });

@@ -5,12 +5,14 @@
 //! rejection: otherwise a resend could settle a payment that the bank already knows as rejected.
 //! It is recorded as a transfer to the *null account*, `REGION:0:0`, which no bank can open.
 
-use zledger_types::{AccountId, BankId, Directory, Genesis, RegionId, Transfer, TransferDetails};
+use zledger_types::{
+    AccountId, BankId, Directory, Genesis, ProtocolVersion, RegionId, Transfer, TransferDetails,
+};
 
 use crate::identity::Resolution;
 use crate::party::{NamedAccount, Party};
 use crate::terms::Terms;
-use crate::{Instruction, PaymentStatus, ReasonCode, StatusReason};
+use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
 const INVALID_DEBIT: ReasonCode = ReasonCode::InvalidDebtorAccountNumber;
 const INVALID_CREDIT: ReasonCode = ReasonCode::InvalidCreditorAccountNumber;
@@ -65,6 +67,18 @@ impl<'a> Router<'a> {
         };
         route.credit_account = self.complete_route(instruction, &mut route);
         route
+    }
+
+    /// Lets [`resolve_payments`](crate::resolve_payments) tell `payments` from the records of protocol
+    /// version 1 by the bank that they credit. Without it, each can have any payee.
+    pub fn set_payee_banks(&self, payments: &mut [Payment]) {
+        if self.context.genesis.protocol_version() > ProtocolVersion::V1 {
+            return;
+        }
+        for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
+            let credit_account = self.route_payment(instruction).credit_account;
+            instruction.payee_bank = credit_account.ok().map(|account| account.bank());
+        }
     }
 
     /// Sets the deadline and the debit account of `route`, and returns the credit account.

@@ -1,8 +1,8 @@
 //! The records of bank 1 in one region, in memory.
 
 use zledger_iso20022::{
-    IdentityContext, TransactionReport, apply_remote_lookup, create_lookup, needs_remote_lookup,
-    resolve_payments,
+    IdentityContext, Router, RoutingContext, TransactionReport, apply_remote_lookup, create_lookup,
+    needs_remote_lookup, resolve_payments,
 };
 use zledger_types::service::{ServiceError, Status, TransferRecord};
 use zledger_types::{
@@ -103,6 +103,10 @@ impl Chain {
             initial_version: ledger.genesis.protocol_version(),
         };
         let mut payments = parse_payments(message).unwrap();
+        let Ledger { genesis, directory, time, .. } = ledger;
+        let time_ms = time.as_millisecond() as u64;
+        let router = Router::new(RoutingContext { genesis, directory, time_ms }, BankId(1));
+        router.unwrap().set_payee_banks(&mut payments);
         let lookup = create_lookup(&payments);
         let found = self.find_payments(&lookup);
         resolve_payments(&mut payments, &found, context);

@@ -254,9 +254,12 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
             (format_with_ids("TxId=T", 1), "PDNG DUPL"),
             (format_with_ids("TxId=T", 2), "PDNG DUPL"),
             (format_with_ids("TxId=U", 2).replace("12.50", "7"), "ACSC"),
+            (format_with_ids("TxId=T", 1).replace("Erika", "ERIKA"), "PDNG DUPL"),
+            (format_with_ids("TxId=T", 1).replace("CCCCDEFF", "ZZZZDEFF"), "PDNG DUPL"),
+            (format_with_ids("TxId=U", 2).replace("Erika", "Max"), "PDNG DUPL"),
             // With a common `EndToEndId`, a distinct payment needs a UETR. A placeholder is no id.
             (
-                format_with_ids("TxId=U", 2).replace("Erika", "Max"),
+                format_with_ids("TxId=U", 2).replace("CCCCDEFF", "BBBBSGSG"),
                 if id == "NOTPROVIDED" { "ACSC" } else { "PDNG DUPL" },
             ),
             (format_with_ids("TxId=U UETR=2", 2).replace("Erika", "Max"), "ACSC"),
@@ -369,6 +372,8 @@ fn a_search_among_too_many_summaries_of_one_amount_withholds_the_payment() {
     for (count, expected) in [(255, "ACSC"), (256, "PDNG DUPL")] {
         let old = (0..count).map(|it| format_payment(&format!("EndToEndId=NA UETR={it}")));
         let old = format_message(&Vec::from_iter(old));
-        assert_eq!(submit_after_upgrade(V1, &old, &new), expected);
+        assert_eq!(submit_after_upgrade(V1, &old, &new), "PDNG DUPL");
+        let other_payee = new.replace("CCCCDEFF", "BBBBSGSG");
+        assert_eq!(submit_after_upgrade(V1, &old, &other_payee), expected);
     }
 }

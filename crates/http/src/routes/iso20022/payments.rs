@@ -80,7 +80,13 @@ async fn find_resends<B: Backend>(
         service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
     let mut keys = Vec::from_iter(lookup.keys.keys().copied().chain([PaymentKey::VERSION_MARKER]));
     let records = service.backend.find_payments(bank, lookup.clone()).await?;
+    let (job_genesis, job_administration, time_ms) =
+        (genesis.clone(), administration.clone(), settings.time_ms);
     let resolve = move || {
+        let (genesis, directory) = (&*job_genesis, &job_administration.get_directory(&job_genesis));
+        if let Some(router) = Router::new(RoutingContext { genesis, directory, time_ms }, bank) {
+            router.set_payee_banks(&mut payments);
+        }
         resolve_payments(&mut payments, &records, context);
         Ok((payments, records))
     };
