@@ -1,6 +1,6 @@
 //! The notes of content markers, and what a bank's markers show about the releases that sent them.
 
-use std::collections::HashSet;
+use std::{collections::HashMap, ops::Range};
 
 use anyhow::Result;
 use zledger_client::{
@@ -12,7 +12,7 @@ use zledger_types::{IMPORT_MARKER_PREFIX, MAX_REFERENCE_BYTES};
 use super::{
     derived_ids::compute_id,
     earlier_debits::{SearchArguments, list_transfers},
-    labels::SPELLING_SEPARATOR,
+    labels::{FILE_NOTE_PREFIX, SPELLING_SEPARATOR},
     markers::{compute_digest, get_note, list_marker_accounts},
     sender::RowGroup,
 };
@@ -24,10 +24,11 @@ const LABEL_SEPARATOR: &str = " of label ";
 /// The imports of one bank and region after its start marker.
 #[derive(Default)]
 pub struct LaterImports {
-    /// Whether one may be of a release before 0.4.0, because its label has no content marker.
+    /// Whether one may be of a release before 0.4.0, because no content marker follows its file's marker.
     pub has_unmarked_import: bool,
-    /// The label and the height of each content marker, in the order of the chain.
-    labels: Vec<(String, u64)>,
+    /// The label of each content marker, and the heights from it to that label's next file, in the
+    /// order of the chain.
+    labels: Vec<(String, Range<u64>)>,
 }
 
 impl LaterImports {
@@ -47,29 +48,61 @@ impl LaterImports {
             }
             result => result?,
         };
-        let contents =
-            markers.iter().filter_map(|it| Some((parse_content_note(get_note(it))?, it)));
-        let own_digest = format_label_digest(own_label);
-        let digests: HashSet<_> =
-            contents.clone().map(|((digest, _), _)| digest).chain([&*own_digest]).collect();
-        // A label's marker has a longer digest, which ends with that of its content marker.
-        let is_marked = |note: &str| {
-            let spelling = note.split_once(SPELLING_SEPARATOR).map(|(_, digest)| digest);
-            let digest = spelling.and_then(|it| it.get(own_digest.len()..));
-            parse_content_note(note).is_some() || digest.is_some_and(|it| digests.contains(it))
-        };
-        let mut later_markers = markers.iter().filter(|it| it.position.height > start_height);
-        Ok(Self {
-            has_unmarked_import: later_markers.any(|it| !is_marked(get_note(it))),
-            labels: contents.map(|((_, text), it)| (text.to_owned(), it.position.height)).collect(),
-        })
+        let notes = markers.iter().map(|it| (get_note(it), it.position.height));
+        Ok(Self::from_notes(notes, start_height, own_label))
     }
 
-    /// Returns whether the id of `transfer` is derived from a label with a content marker, and from
-    /// an occurrence below `occurrence_count`.
+    /// `notes` has the note and the height of each marker, in the order of the chain. A release
+    /// with content markers sends one after the marker of each file, so it is the file that counts
+    /// as marked: an earlier release can add rows to the same label.
+    fn from_notes<'a>(
+        notes: impl Iterator<Item = (&'a str, u64)>,
+        start_height: u64,
+        own_label: &str,
+    ) -> Self {
+        let (mut imports, own_digest) = (Self::default(), format_label_digest(own_label));
+        // By the digest of a label: the indexes in `labels` of its last file, and the note of a
+        // last file that has no content marker.
+        let (mut open_indexes, mut unmarked_files) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+        for (note, height) in notes {
+            if let Some((digest, text)) = parse_content_note(note) {
+                unmarked_files.remove(digest);
+                open_indexes.entry(digest).or_default().push(imports.labels.len());
+                imports.labels.push((text.to_owned(), height..u64::MAX));
+                continue;
+            }
+            if height <= start_height {
+                continue;
+            }
+            // A label's marker has a longer digest, which ends with that of its content marker.
+            let spelling = note.split_once(SPELLING_SEPARATOR).map(|(_, digest)| digest);
+            let closed_indexes = match spelling.and_then(|it| it.get(own_digest.len()..)) {
+                Some(digest) => {
+                    let previous = unmarked_files.insert(digest, note);
+                    imports.has_unmarked_import |=
+                        digest != own_digest && previous.is_some_and(|it| it != note);
+                    open_indexes.remove(digest).unwrap_or_default()
+                }
+                None => {
+                    imports.has_unmarked_import = true;
+                    // The marker of a file of release 0.2.0 can be that of any label.
+                    match note.starts_with(FILE_NOTE_PREFIX) {
+                        true => open_indexes.drain().flat_map(|(_, indexes)| indexes).collect(),
+                        false => Vec::new(),
+                    }
+                }
+            };
+            closed_indexes.into_iter().for_each(|index| imports.labels[index].1.end = height);
+        }
+        imports.has_unmarked_import |= unmarked_files.keys().any(|&it| it != own_digest);
+        imports
+    }
+
+    /// Returns whether the id of `transfer` is derived from a label whose file then had a content
+    /// marker, and from an occurrence below `occurrence_count`.
     pub fn is_marked_row(&self, transfer: Transfer, occurrence_count: u64) -> bool {
         let (height, row) = (transfer.position.height, TransferRequest::from(transfer));
-        let mut labels = self.labels.iter().rev().filter(|(_, it)| *it <= height);
+        let mut labels = self.labels.iter().rev().filter(|(_, it)| it.contains(&height));
         labels.any(|(label, _)| {
             (0..occurrence_count).rev().any(|it| compute_id(label, &row, it) == row.id)
         })

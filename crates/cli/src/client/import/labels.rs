@@ -39,6 +39,8 @@ use super::{
 
 const MARKER_DOMAIN: &str = "zledger import label 1";
 const MARKERS_PER_LOOKUP: u64 = 64;
+/// Precedes the digest of the file in a note.
+pub const FILE_NOTE_PREFIX: &str = "file ";
 /// Precedes the digest of the spelling in a note. Release 0.2.0 wrote neither.
 pub const SPELLING_SEPARATOR: &str = "; label ";
 
@@ -368,7 +370,7 @@ impl<'a> LabeledImport<'a> {
 }
 
 fn format_file_note(ids: impl Iterator<Item = Uuid>) -> String {
-    format!("file {:032x}", compute_file_digest(ids))
+    format!("{FILE_NOTE_PREFIX}{:032x}", compute_file_digest(ids))
 }
 
 fn format_spelling_digest(label: &str) -> String {

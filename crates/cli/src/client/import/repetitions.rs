@@ -6,7 +6,7 @@
 //! Releases before 0.4.0 recorded none. Their rows without a label are found by id. Those under
 //! another label are searched for in the payers' debits up to the *start marker*, which the first
 //! import with content markers records. If an earlier release may have imported after that, the
-//! search continues to the present, and skips the rows of the labels that have a content marker.
+//! search continues to the present, and skips the rows of the files that have a content marker.
 
 use std::{
     cell::{LazyCell, RefCell},

@@ -39,12 +39,28 @@ async fn pay_row_without_marker(cluster: &TestCluster, label: &str) {
 
 /// Sends the marker of release 0.2.0 for a file whose only row has `row_id`.
 async fn send_marker_without_spelling(cluster: &TestCluster, normalized_label: &str, row_id: Uuid) {
+    send_file_marker(cluster, (normalized_label, 0), vec![row_id], "").await;
+}
+
+/// Sends the marker of a label's file with `number` and `row_ids`. Its note ends with `suffix`.
+async fn send_file_marker(
+    cluster: &TestCluster,
+    (normalized_label, number): (&str, u64),
+    mut row_ids: Vec<Uuid>,
+    suffix: &str,
+) {
+    let hasher = Sha256::new_with_prefix("zledger import label 1");
     let digest =
-        Sha256::digest(format!("zledger import label 1\0\0\0\0\0\0\0\0{normalized_label}"));
-    let file_digest = hex::encode(&Sha256::digest(row_id)[..16]);
+        hasher.chain_update(number.to_le_bytes()).chain_update(normalized_label).finalize();
+    row_ids.sort();
+    let file_digest =
+        Sha256::digest(Vec::from_iter(row_ids.into_iter().flat_map(Uuid::into_bytes)));
+    let file_digest = hex::encode(&file_digest[..16]);
     let marker = TransferRequest {
         id: Uuid::new_v8(*digest.first_chunk().unwrap()),
-        reference: Some(format!("zledger import marker, not a payment; file {file_digest}")),
+        reference: Some(format!(
+            "zledger import marker, not a payment; file {file_digest}{suffix}"
+        )),
         ..build_transfer("sg:1:99999999999998", "sg:1:99999999999999", 1)
     };
     cluster.send_transfer(&marker).await;
@@ -145,6 +161,44 @@ async fn imports_of_earlier_releases_are_found_after_the_first_import_of_this_on
         assert_imported(&cluster, &rows, &["--label=March", options]);
         assert_eq!(cluster.get_balances("sg:2:71").await, (PAID_AMOUNT + 36, 0), "{release}");
     }
+}
+
+/// Imports [`ROW`], adds a row to its label as `release` does, and imports both under another label.
+async fn check_rows_added_by_release(release: &str) {
+    let cluster = start_after_imports(release, |_| false).await;
+    assert_imported(&cluster, ROW, &["--label=march"]);
+    let rows = format!("{ROW}sg:1:71,sg:2:71,10,JPY,,\n");
+    let options = ["--label=march", "--allow-new-rows", "--dry-run", "--json"];
+    let ids = list_members(&import_rows(&cluster, &rows, &options), "id");
+    let ids: Vec<Uuid> = serde_json::from_value(ids).unwrap();
+    let spelling = format!("; label {}", hex::encode(&Sha256::digest("march")[..16]));
+    match release {
+        "0.1.0" => {}
+        "0.2.0" => send_file_marker(&cluster, ("march", 1), ids.clone(), "").await,
+        _ => send_file_marker(&cluster, ("march", 1), ids.clone(), &spelling).await,
+    }
+    let added_row = TransferRequest { id: ids[1], ..build_transfer("sg:1:71", "sg:2:71", 10) };
+    cluster.send_transfer(&added_row).await;
+
+    let output = import_rows(&cluster, &rows, &["--label=new"]);
+    assert_eq!(cluster.get_balances("sg:2:71").await, (11, 0), "the file is paid again");
+    assert_failure(&output, "line 3 has the accounts");
+    // The row that this release has paid is no reason to refuse another file.
+    assert_imported(&cluster, &format!("{ROW}sg:1:71,sg:2:71,100,JPY,,\n"), &["--label=april"]);
+}
+
+#[tokio::test]
+async fn rows_that_an_earlier_release_added_to_a_label_are_not_paid_again() {
+    for release in ["0.2.0", "0.3.0"] {
+        check_rows_added_by_release(release).await;
+    }
+}
+
+/// A known issue: release 0.1.0 sends no marker, so its rows seem to be of the label's marked file.
+#[tokio::test]
+#[should_panic(expected = "the file is paid again")]
+async fn rows_that_release_0_1_0_added_to_a_label_are_not_paid_again() {
+    check_rows_added_by_release("0.1.0").await;
 }
 
 #[tokio::test]
