@@ -203,7 +203,8 @@ The table above argues only from a region that is cut off. Release 0.4 also paid
 
 | Question | Options | Chosen |
 |---|---|---|
-| Whom an unflagged payment asks under `any`, or under a recorded `home` | Nobody; every region, which is `home_checked`; every region whose link works | The last. A missing answer is a 503, which clients retry, unless the link is autonomous |
+| Whom an unflagged payment asks under `any`, or under a recorded `home` | Nobody; every region, which is `home_checked`; every region whose link works | The last. A missing answer is a 503, which clients retry, unless the region is silent |
+| When a region is silent | When its link is autonomous, or the leader has no round trip, which [paid twice](bugs/bug-438-one-uetr-after-a-change-of-leader.md); the gateway's `is_silent`, which only the leader has, and which counts a route through a third region that carries no payment; the duration of the leader's reports without a path | The duration. Each replica measures it from reports that it already gets, so no format changes |
 | Two copies that both pass the lookup | A record in the other regions' chains, which needs an event in every verifier and a commit in each region for each payment; one arbiter in the home region, whose memory a failover loses; a claim in each region's own leader | The claims. Each region announces before it looks, so one sees the other. The submission is bound to the leader's term, so a lost claim cannot be used. The lower region wins a tie |
 | What is claimed | Every key, which distinct payments of one amount share; the transfer id | The id. Concurrent copies under different ids still pass each other |
 | A region has `any`, and the home region does not know | Ask at each payment, which an outage prevents; order the command | Another region accepts `any` only after the home region has confirmed it |

@@ -231,10 +231,8 @@ impl GatewayActor {
             }
             SignatureMessage::Detours(detours) => self.announced_detours = detours,
             SignatureMessage::Certified { height, digest, round_trips_ms } => {
-                self.context.gateway.update(|status| {
-                    status.detours = std::mem::take(&mut self.announced_detours).into();
-                    status.round_trips_ms = round_trips_ms.into();
-                });
+                let detours = std::mem::take(&mut self.announced_detours);
+                publish_paths(&self.context, &round_trips_ms, detours, ports.now());
                 self.certifier.confirm(height, digest)?;
             }
         }
@@ -248,10 +246,7 @@ impl GatewayActor {
         let round_trips_ms: Vec<_> =
             context.genesis.region_ids().map(|region| gateway.get_rtt_ms(region)).collect();
         let detours = gateway.list_detours();
-        context.gateway.update(|status| {
-            status.detours = detours.clone().into();
-            status.round_trips_ms = round_trips_ms.as_slice().into();
-        });
+        publish_paths(context, &round_trips_ms, detours.clone(), ports.now());
         let (height, digest) = (head.height(), head.compute_hash());
         let message = SignatureMessage::Certified { height, digest, round_trips_ms };
         let membership = context.get_membership();
@@ -295,6 +290,28 @@ impl GatewayActor {
             WanInput::ProbeReply(round_trip) => gateway.handle_probe_reply(now, region, round_trip),
         }
     }
+}
+
+/// Publishes the leader's report of its paths to the other regions.
+fn publish_paths(
+    context: &Context,
+    round_trips_ms: &[Option<u32>],
+    detours: BTreeMap<RegionId, DetourStatus>,
+    now: Now,
+) {
+    let term = context.consensus_actor.get().consensus.term;
+    let timeout_ms = context.get_link_settings(&context.history.get_view()).silence_timeout_ms;
+    context.gateway.update(|status| {
+        let silences = context.genesis.region_ids().zip(round_trips_ms).map(|(region, rtt_ms)| {
+            let mut silence = status.link_silences.get(region.index()).copied().unwrap_or_default();
+            let has_path = rtt_ms.is_some() || detours.contains_key(&region);
+            silence.record_report(term, has_path, now.monotonic_us, timeout_ms);
+            silence
+        });
+        status.link_silences = silences.collect();
+        status.round_trips_ms = round_trips_ms.into();
+        status.detours = detours.into();
+    });
 }
 
 fn submit_cancellations(context: &Context, holds: Vec<NumberedHold>, ports: &impl Ports) {

@@ -41,6 +41,7 @@ mod identity;
 mod installation;
 mod keys;
 mod limiter;
+mod link_silence;
 mod log_actor;
 mod log_loader;
 pub mod log_proof;

@@ -12,6 +12,7 @@ use zledger_types::service::DetourStatus;
 use zledger_types::{Cut, Head, RegionId};
 
 use crate::consensus_actor::{HeadVerdict, Leadership};
+use crate::link_silence::LinkSilence;
 
 /// The latest status of one actor.
 #[derive(Default)]
@@ -101,6 +102,8 @@ pub(crate) struct GatewayStatus {
     pub round_trips_ms: Arc<[Option<u32>]>,
     /// The leader's detours, by the region at their other end.
     pub detours: Arc<BTreeMap<RegionId, DetourStatus>>,
+    /// What those two have shown over time, by the index of the region.
+    pub link_silences: Arc<[LinkSilence]>,
 }
 
 /// What [`MirrorActor`](crate::MirrorActor) publishes.

@@ -337,6 +337,21 @@ async fn unflagged_resend_in_another_region_is_not_paid_before_version_4() {
     assert_remote_payment_is_not_paid_again(&cluster).await;
 }
 
+#[tokio::test]
+async fn resend_without_its_uetr_is_not_paid_in_another_region_before_version_4() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    wait_for_other_region(&cluster).await;
+    cluster.open_account("fra:1:71", 10).await;
+    cluster.open_account("fra:1:72", 0).await;
+    let original = format_message(&[&Payment::new("fra:1:71", "fra:1:72", 7)]);
+    let original = original.replace("<UETR>", "<TxId>T-71</TxId><UETR>");
+    assert_eq!(submit_to_region(&cluster, ("bank-1", "fra"), &original).await, "ACSC");
+    let resend = replace_uetrs(&original, false).replace("fra:1:71", PAYER);
+    let resend = resend.replace("fra:1:72", LOCAL_PAYEE);
+    assert_eq!(submit_text(&cluster, &resend).await, "RJCT AM05");
+}
+
 /// Returns once a restart of `sg` would find the keys of the payments that `fra` has debited.
 async fn wait_for_debit_keys(cluster: &TestCluster) {
     let directory = zledger_config::layout::get_replica_directory(cluster.get_directory(), "sg", 0);

@@ -482,6 +482,53 @@ async fn connected_regions_pay_one_unflagged_uetr_once() {
     assert_eq!(submit_text(&cluster, &original).await, "PDNG DUPL");
 }
 
+/// Pays within `sg`, and returns a copy without a flag that debits an account in `fra`.
+async fn prepare_unflagged_copy(cluster: &TestCluster) -> String {
+    let original = format_payment("M", "EndToEndId=E UETR");
+    wait_until("sg pays", async || {
+        let statuses = send_message(cluster.get_client("bank-1"), original.clone()).await;
+        statuses.is_ok_and(|statuses| statuses == ["ACSC"])
+    })
+    .await;
+    let copy = original.replace(BICS[1], BICS[2]);
+    copy.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"))
+}
+
+#[tokio::test]
+async fn new_leader_asks_for_the_original_over_a_slow_link() {
+    let cluster = start_connected_cluster(3).await;
+    let copy = prepare_unflagged_copy(&cluster).await;
+    // The long timeout keeps a loaded machine from turning the handover into an outage.
+    cluster
+        .run_text(
+            "admin set-link --silence-timeout-ms 60000 --rtt-window-ms 1000 --enter-rtt-ms 500",
+        )
+        .await;
+    let link = cluster.controller.get_link(super::REGIONS).await.unwrap();
+    let slow_link = LinkConditions { rtt_ms: 700.0, ..link };
+    cluster.controller.set_link(super::REGIONS, slow_link).await.unwrap();
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("fra", "sg").await.mode == LinkMode::Autonomous
+    })
+    .await;
+    for replica in 0..3 {
+        cluster.run_text(&format!("admin transfer-leadership fra {replica}")).await;
+        wait_for_remote_original(&cluster, &copy).await;
+    }
+}
+
+/// A known issue: the scope `any` lets a region pay while it cannot ask the others.
+#[tokio::test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+async fn disconnected_regions_pay_one_uetr_once_under_the_scope_any() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 1).await;
+    cluster.run_text("admin bank set 1 --debit-scope any").await;
+    start_outage(&cluster).await;
+    wait_for_remote_status(&cluster, &prepare_unflagged_copy(&cluster).await).await;
+    assert_eq!(cluster.get_balances("fra:1:1").await, (1, 0), "one UETR is paid in two regions");
+}
+
 #[tokio::test]
 async fn message_that_was_sent_to_the_wrong_region_is_paid_at_once_in_the_right_one() {
     let cluster = start_connected_cluster(1).await;

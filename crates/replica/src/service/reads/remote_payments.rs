@@ -40,15 +40,22 @@ impl<P: Ports> Service<P> {
             )
         };
         if !is_required && version < ProtocolVersion::V4 {
-            // A region of release 0.3 answers only this call.
-            let calls = start_calls(&regions, Call::FindUsedIds(bank, lookup.ids.clone()));
-            regions.clear();
+            // A leader of release 0.3 does not answer `FindPayments`, so only ids are compared there.
+            let mut calls = start_calls(&regions, Call::FindUsedIds(bank, lookup.ids.clone()));
+            calls.extend(start_calls(&regions, Call::ReadMemberVersions));
+            let mut selected_regions = BTreeSet::new();
             for (region, receiver) in calls {
-                match receiver.await {
-                    Ok(CallResult::UsedIds(ids)) => regions.extend(ids.first().map(|_| region)),
-                    _ => self.check_missing_answer(region, false)?,
-                }
+                let is_selected = match receiver.await {
+                    Ok(CallResult::UsedIds(ids)) => !ids.is_empty(),
+                    // The highest version is the leader's.
+                    Ok(CallResult::MemberVersions(members)) => {
+                        members.into_values().flatten().max() >= Some(ProtocolVersion::V4)
+                    }
+                    _ => self.check_missing_answer(region, false).map(|()| false)?,
+                };
+                selected_regions.extend(is_selected.then_some(region));
             }
+            regions = Vec::from_iter(selected_regions);
         }
         let needs_claim =
             version >= ProtocolVersion::V5 && !regions.is_empty() && !new_ids.is_empty();
@@ -131,8 +138,7 @@ impl<P: Ports> Service<P> {
         region: RegionId,
         is_required: bool,
     ) -> Result<(), ServiceError> {
-        let mode = self.context.history.get_view().peers[region.index()].link.mode;
-        if !is_required && mode == LinkMode::Autonomous {
+        if !is_required && self.is_unreachable(region) {
             return Ok(());
         }
         let name = self.context.genesis.get_region_name(region);
@@ -241,11 +247,11 @@ impl<P: Ports> Service<P> {
     /// Returns whether a call to `region` could only time out. The link's mode alone does not show
     /// that: an autonomous link that is slow or has a detour still carries calls.
     fn is_unreachable(&self, region: RegionId) -> bool {
-        let link = self.context.history.get_view().peers[region.index()].link;
-        let gateway = self.context.gateway.get();
-        link.mode == LinkMode::Autonomous
-            && gateway.round_trips_ms.get(region.index()).copied().flatten().is_none()
-            && !gateway.detours.contains_key(&region)
+        let view = self.context.history.get_view();
+        let timeout_ms = self.context.get_link_settings(&view).silence_timeout_ms;
+        let silence = self.context.gateway.get().link_silences.get(region.index()).copied();
+        view.peers[region.index()].link.mode == LinkMode::Autonomous
+            && silence.is_some_and(|it| it.is_silent(self.ports.now().monotonic_us, timeout_ms))
     }
 }
 
