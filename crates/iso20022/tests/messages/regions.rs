@@ -145,3 +145,13 @@ fn unflagged_copies_in_two_regions_are_paid_once_under_the_scope_any() {
         assert_eq!(status, "PDNG DUPL", "one UETR is paid in two regions under {scope:?}");
     }
 }
+
+/// A known issue: before version 5, no claim orders the copies that two regions get at once.
+#[test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+fn concurrent_unflagged_copies_in_two_regions_are_paid_once_at_version_4() {
+    let message = format_message(&[format_payment("EndToEndId=E UETR=1")]);
+    let results = submit_concurrent_copies(&Ledger::with_version(ProtocolVersion::V4), &message);
+    let paid_count = results.iter().filter(|(status, _)| status == "ACSC").count();
+    assert!(paid_count <= 1, "one UETR is paid in two regions");
+}

@@ -337,19 +337,27 @@ async fn unflagged_resend_in_another_region_is_not_paid_before_version_4() {
     assert_remote_payment_is_not_paid_again(&cluster).await;
 }
 
+/// A known issue: before version 4, every bank has the scope `any`, and this set starts with a cut link.
+#[tokio::test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+async fn unflagged_resend_in_a_disconnected_region_is_not_paid_before_version_4() {
+    assert_remote_payment_is_not_paid_again(&start_set("0.3.0-payments", |_| ()).await).await;
+}
+
 #[tokio::test]
 async fn resend_without_its_uetr_is_not_paid_in_another_region_before_version_4() {
     let cluster = start_set("0.3.0-payments", |_| ()).await;
     cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
     wait_for_other_region(&cluster).await;
-    cluster.open_account("fra:1:71", 10).await;
-    cluster.open_account("fra:1:72", 0).await;
+    for (account, balance) in [("fra:1:71", 10), ("fra:1:72", 0), ("sg:1:71", 10), ("sg:1:72", 0)] {
+        cluster.open_account(account, balance).await;
+    }
     let original = format_message(&[&Payment::new("fra:1:71", "fra:1:72", 7)]);
     let original = original.replace("<UETR>", "<TxId>T-71</TxId><UETR>");
     assert_eq!(submit_to_region(&cluster, ("bank-1", "fra"), &original).await, "ACSC");
-    let resend = replace_uetrs(&original, false).replace("fra:1:71", PAYER);
-    let resend = resend.replace("fra:1:72", LOCAL_PAYEE);
+    let resend = replace_uetrs(&original, false).replace("fra:", "sg:");
     assert_eq!(submit_text(&cluster, &resend).await, "RJCT AM05");
+    assert_eq!(cluster.get_balances("sg:1:72").await, (0, 0));
 }
 
 /// Returns once a restart of `sg` would find the keys of the payments that `fra` has debited.
