@@ -107,7 +107,7 @@ pub(super) fn compare_log(
     let log = LogEnd { height: base_height, epoch_start: source.recorded_height.1 };
     for (peer, is_contained) in peers.iter().zip(&source.are_trees_contained) {
         let (name, height) = (&peer.region, peer.block_tree.size);
-        findings.refusals.extend(peer.epochs.verify_log(log, name).err());
+        findings.refusals.extend(verify_epochs(peer, *is_contained, log, source.address.1).err());
         match is_contained {
             // The other regions keep the heads that a readmission has given up.
             _ if peer.epochs.get_head_epoch() < log.epoch_start.map_or(0, |it| it.epoch) => {}
@@ -128,9 +128,69 @@ pub(super) fn compare_log(
     findings
 }
 
+/// Compares the `log` of `replica` with the readmissions that `peer` has recorded. `is_contained` is
+/// the replica's answer about the peer's head. Release 0.4 reports no readmission, and its answer
+/// proves none, because it accepts any tree at a height that a readmission has given up.
+fn verify_epochs(
+    peer: &PeerEvidence,
+    is_contained: Option<bool>,
+    log: LogEnd,
+    replica: u8,
+) -> Result<(), String> {
+    peer.epochs.verify_log(log, &peer.region).map_err(|cause| {
+        let may_have_rebuild = peer.epochs.approved.is_some_and(|it| it.base.size < log.height);
+        if log.epoch_start.is_some() || !may_have_rebuild {
+            cause
+        } else if is_contained == Some(true) && peer.epochs.get_head_epoch() > 0 {
+            format!(
+                "replica {replica} runs release 0.4, which cannot show the readmission that {} has \
+                 recorded. Upgrade the replicas, and repeat the command",
+                peer.region
+            )
+        } else {
+            format!(
+                "if replica {replica} runs release 0.4, which reports no readmission, upgrade the \
+                 replicas and repeat the command. Otherwise {cause}"
+            )
+        }
+    })
+}
+
 fn describe_set(MemberSet { number, height, members, .. }: &MemberSet) -> String {
     let replicas = members.keys();
     format!(
         "member set {number} of height {height}, with replicas {replicas:?}, which the log lacks"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::{EpochStart, RegionId};
+
+    use super::*;
+    use crate::log_proof::EpochEvidence;
+
+    #[test]
+    fn report_without_a_readmission_is_refused_and_blames_the_log_only_if_the_release_is_no_cause()
+    {
+        let base = TreeHead { size: 100, ..Default::default() };
+        let start = EpochStart { region: RegionId(0), epoch: 1, base, start_height: 1124 };
+        for (started, is_contained, height, expected) in [
+            (vec![start], Some(true), 2000, (true, false)),
+            (vec![start], None, 2000, (true, true)),
+            (vec![], Some(true), 2000, (true, true)),
+            (vec![start], None, 100, (false, true)),
+        ] {
+            let peer = PeerEvidence {
+                region: "fra".into(),
+                block_tree: TreeHead::default(),
+                epochs: EpochEvidence { started, approved: Some(start) },
+                member_sets: Vec::new(),
+            };
+            let log = LogEnd { height, epoch_start: None };
+            let error = verify_epochs(&peer, is_contained, log, 0).unwrap_err();
+            let causes = (error.contains("release 0.4"), error.contains("lacks its rebuild"));
+            assert_eq!(causes, expected, "{error}");
+        }
+    }
 }
