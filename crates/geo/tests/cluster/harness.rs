@@ -157,6 +157,10 @@ impl Cluster {
             }
             for output in self.regions[index].poll_output(now) {
                 match output {
+                    GatewayOutput::Send(to, zledger_types::PriorityClass::Background, payload) => {
+                        let path = (index, to.index());
+                        self.network.send_background(path, payload, self.time_ms, &mut self.random);
+                    }
                     GatewayOutput::Send(to, _, payload) => {
                         let path = (index, to.index());
                         self.network.send(path, payload, self.time_ms, &mut self.random);

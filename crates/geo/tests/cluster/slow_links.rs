@@ -1,6 +1,7 @@
 //! Checkpoints and transfers continue on links with a low rate or a long round trip.
 
-use zledger_types::{Currency, Head, Totals};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{Currency, Head, PriorityClass, RegionId, Totals};
 
 use crate::harness::Cluster;
 
@@ -133,4 +134,26 @@ fn retransmissions_on_a_lossy_link_do_not_limit_the_catch_up() {
     cluster.run_with_load(20_000);
     let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
     assert!(latest <= lagging + 3, "region 2 is at checkpoint {lagging} of {latest}");
+}
+
+/// A known issue: only queued holds start a detour. A mirror's changes are routed payloads.
+#[test]
+#[should_panic(expected = "the routed payloads stay on the narrow link")]
+fn routed_payloads_above_the_rate_of_a_narrow_link_start_a_detour() {
+    let mut cluster = Cluster::start();
+    cluster.network.narrow_path = Some(((0, 1), NARROW_BYTES_PER_MS));
+    let payload = bytes::Bytes::from(vec![0; 4 * 100 * NARROW_BYTES_PER_MS as usize]);
+    let mut has_probed_relays = false;
+    for _ in 0..150 {
+        let gateway = &mut cluster.regions[0].gateway;
+        gateway.send_routed(RegionId(1), PriorityClass::Background, payload.clone());
+        cluster.run_for(100);
+        let policy = cluster.detour_policies[&(0, 1)];
+        has_probed_relays |= matches!(policy, DetourPolicy::Probe | DetourPolicy::Use(_));
+    }
+    let arrived_count = cluster.routed.len();
+    assert!(
+        has_probed_relays || arrived_count >= 140,
+        "the routed payloads stay on the narrow link: {arrived_count} of 150 have arrived"
+    );
 }

@@ -38,6 +38,9 @@ pub struct Network {
     /// The rate of each direction of each link. Messages wait in an unbounded queue, and probes
     /// bypass it.
     pub bytes_per_ms: u64,
+    /// A path whose background messages have a queue of their own, and its bytes per millisecond.
+    pub narrow_path: Option<((usize, usize), u64)>,
+    narrow_path_drained_at_ms: u64,
     /// Unless it is 0, packets are lost: every message takes this much longer, and every third probe
     /// gets no reply.
     pub retransmission_delay_ms: u64,
@@ -75,6 +78,8 @@ impl Network {
             faults: Faults::default(),
             ordered_arrivals_ms: None,
             bytes_per_ms: u64::MAX,
+            narrow_path: None,
+            narrow_path_drained_at_ms: 0,
             retransmission_delay_ms: 0,
             drained_at_us: BTreeMap::new(),
             sent_byte_count: 0,
@@ -117,6 +122,22 @@ impl Network {
         for peer in peers {
             self.schedule(time_ms, (peer, region, NetworkEvent::Disconnected));
         }
+    }
+
+    /// Like [`Self::send`], but a message on [`Self::narrow_path`] delays no other class.
+    pub fn send_background(
+        &mut self,
+        path: (usize, usize),
+        bytes: Bytes,
+        time_ms: u64,
+        random: &mut Random,
+    ) {
+        let Some(((from, to), bytes_per_ms)) = self.narrow_path.filter(|it| it.0 == path) else {
+            return self.send(path, bytes, time_ms, random);
+        };
+        let start_ms = self.narrow_path_drained_at_ms.max(time_ms);
+        self.narrow_path_drained_at_ms = start_ms + bytes.len() as u64 / bytes_per_ms;
+        self.schedule(self.narrow_path_drained_at_ms, (to, from, NetworkEvent::Message(bytes)));
     }
 
     pub fn send(&mut self, path: (usize, usize), bytes: Bytes, time_ms: u64, random: &mut Random) {

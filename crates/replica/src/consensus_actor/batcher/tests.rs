@@ -509,3 +509,41 @@ fn request_waits_while_its_day_or_the_expiry_of_an_approval_is_undecidable() {
         assert_eq!(actual, expected, "{times_ms:?}");
     }
 }
+
+/// A known issue: the pacer counts holds, and its floor of them can exceed the network's rate.
+#[test]
+#[should_panic(expected = "the drain exceeds a gigabit network")]
+fn drain_of_large_holds_yields_to_slow_local_requests() {
+    const FOLLOWER_COUNT: usize = 6;
+    const NETWORK_BYTES_PER_SECOND: usize = 125_000_000;
+    let get_account = |region| AccountId::new(RegionId(region), BankId(1), 1).unwrap();
+    let transfer = Transfer {
+        id: TransferId([1; 16]),
+        debit_account: get_account(1),
+        credit_account: get_account(0),
+        amount: Amount::new(1).unwrap(),
+        currency: "JPY".parse().unwrap(),
+        // It has the size of the largest details.
+        reference: Some("x".repeat(4096).into()),
+        deadline_ms: None,
+    };
+    let holds = HoldBatch { transfers: vec![transfer; 32], ..Default::default() };
+    let delivery = Delivery::new(&Command::DeliverHolds(RegionId(1), holds), usize::MAX);
+    let mut batcher = Batcher { pacer: Pacer::new(0, Some(3000)), ..create_batcher() };
+    let (mut queued_count, mut last_second_bytes) = (0, 0);
+    for round in 1..=300 {
+        (queued_count..64).for_each(|_| batcher.push_delivery(delivery.clone()));
+        let (now, height) = (Now { monotonic_us: round * 10_000, ..NOW }, LAST_HEIGHT + round);
+        batcher.pacer.record_latency(95_000);
+        batcher.advance_time(now, height - 1);
+        let taken_count = batcher.build_round(height, now).deliveries.len();
+        queued_count = 64 - taken_count;
+        if round > 200 {
+            last_second_bytes += taken_count * delivery.expanded_byte_count * FOLLOWER_COUNT;
+        }
+    }
+    assert!(
+        last_second_bytes < NETWORK_BYTES_PER_SECOND,
+        "the drain exceeds a gigabit network, with {last_second_bytes} bytes per second"
+    );
+}
