@@ -22,7 +22,7 @@ pub const DEFAULT_ELECTION_TIMEOUT_MS: u64 = 300;
 /// See [`ServerConfig::index_cache_bytes`].
 pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 128 << 20;
 
-const MIN_ELECTION_TIMEOUT_MS: u64 = 50;
+const ELECTION_TIMEOUTS_MS: RangeInclusive<u64> = 50..=86_400_000;
 const BACKGROUND_RATES: RangeInclusive<u64> = 1 << 20..=16 << 30;
 
 /// The TOML file that `zledger server --config` reads. On disk, paths are relative to the file.
@@ -236,10 +236,10 @@ impl ServerConfig {
                 "background_bytes_per_second is {rate}, expected {BACKGROUND_RATES:?}"
             ));
         }
-        if self.election_timeout_ms < MIN_ELECTION_TIMEOUT_MS {
+        if !ELECTION_TIMEOUTS_MS.contains(&self.election_timeout_ms) {
             let timeout_ms = self.election_timeout_ms;
             return Err(format!(
-                "election_timeout_ms is {timeout_ms}, expected at least {MIN_ELECTION_TIMEOUT_MS}"
+                "election_timeout_ms is {timeout_ms}, expected {ELECTION_TIMEOUTS_MS:?}"
             ));
         }
         if self.runtime_directory.starts_with(&self.data_directory) {

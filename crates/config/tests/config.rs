@@ -312,6 +312,7 @@ fn invalid_server_config_names_the_file_and_the_cause() {
         ("replica = 0", "replica = 0\nworker_threads = 0", "worker_threads is 0"),
         ("replica = 0", "replica = 0\nbackground_bytes_per_second = 0", "per_second is 0"),
         ("replica = 0", "replica = 0\nelection_timeout_ms = 1", "election_timeout_ms is 1"),
+        ("replica = 0", "replica = 0\nelection_timeout_ms = 86400001", "_ms is 86400001"),
         ("replica = 0", "replica = 0\nreplicas = 3", "unknown field `replicas`"),
         ("/run/zledger", "data/run", "is inside data_directory"),
         (

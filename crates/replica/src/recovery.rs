@@ -142,7 +142,10 @@ pub(crate) fn recover_state(
     remove_derived(&*config.disk, health)?;
     match open_intact_state(config, health) {
         // Rewriting the log also resolves a contradiction between intact sectors.
-        Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
+        // Opening the log has changed its segments, so `salvage` no longer describes them.
+        Err(error) if is_damage(&error) => {
+            suspend(begin_repair(config, Salvage::scan(config.disk.clone())?)?)
+        }
         result => {
             let state = result?;
             health.update_identity(|identity| identity.is_corrupted = false)?;

@@ -23,6 +23,8 @@ const PREPARED_DELIVERIES_PER_TRANSFER: u64 = 3;
 /// A large delta does not lengthen the interval while it takes at most this fraction of the budget.
 const BUDGET_DIVISOR: u64 = 3;
 const DELTA_ROW_BYTES: u64 = 12;
+/// No replica reaches this interval, and the limits that derive from it cannot overflow.
+const MAX_INTERVAL: u64 = 1 << 52;
 
 /// Returns whether to write a new base instead of a delta of `row_count` accounts. An idle replica
 /// does so sooner, so that its deltas under load are small.
@@ -109,6 +111,7 @@ impl SnapshotSchedule {
     pub fn get_urgency(&self, conditions: Conditions) -> Urgency {
         let Conditions { interval, account_count, delta_row_count, rank, is_draining, .. } =
             conditions;
+        let interval = interval.min(MAX_INTERVAL);
         // Each replica's limit is up to a quarter lower, so that they do not all write at once.
         let stagger_limit = |limit: u64| limit - limit / 4 * rank.0 / rank.1;
         let has_reached = |limit| self.weight_since_snapshot >= stagger_limit(limit);
@@ -208,6 +211,15 @@ mod tests {
         schedule.record_prepared_deliveries(CONDITIONS.interval);
         (1..=2).for_each(|index| schedule.record_signing_point(index * BURST_WINDOW_US));
         assert_eq!(schedule.get_urgency(CONDITIONS), Urgency::Due);
+    }
+
+    #[test]
+    fn largest_intervals_are_never_due() {
+        for interval in [i64::MAX as u64, u64::MAX] {
+            let conditions =
+                Conditions { interval, delta_row_count: 1000, rank: (8, 9), ..CONDITIONS };
+            assert_eq!(run_blocks([500_000; 100], conditions), Urgency::NotDue);
+        }
     }
 
     #[test]

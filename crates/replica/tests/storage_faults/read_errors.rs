@@ -1,10 +1,11 @@
 //! Data that cannot be read is unknown, not lost.
 
+use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, LogSource};
-use zledger_replica::DiskOrigin;
-use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk, find_stream_end};
+use zledger_replica::{DiskOrigin, KeyDirectory, Replica, ReplicaConfig};
+use zledger_storage::{Disk, Fault, File, Log, LogRepair, MemoryDisk, find_stream_end};
 
 use crate::corruption::{list_segments, read_file};
 use crate::epochs::{recover_with_loss, require_refusal};
@@ -172,4 +173,73 @@ fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
             make_log_unreadable(&region, 2);
         }
     }
+}
+
+/// A disk on which no derived file can be created or opened, as if its header were unreadable.
+#[derive(Debug)]
+struct DiskWithoutDerivedFiles(MemoryDisk);
+
+impl DiskWithoutDerivedFiles {
+    fn get_disk(&self, name: &str) -> io::Result<&MemoryDisk> {
+        match name.starts_with("derived-") {
+            true => Err(io::Error::new(io::ErrorKind::InvalidData, format!("cannot read {name}"))),
+            false => Ok(&self.0),
+        }
+    }
+}
+
+impl Disk for DiskWithoutDerivedFiles {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.get_disk(name)?.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.get_disk(name)?.open(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.0.rename(old_name, new_name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+}
+
+#[test]
+fn read_error_during_a_rebuild_of_the_derived_files_does_not_stop_the_replica() {
+    let mut region = Region::create(3, 100);
+    let index = (region.wait_for_leader() + 1) % 3;
+    let disk = region.machines[index].disk.clone();
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("derived-")) {
+        disk.make_unreadable(name, 0).unwrap();
+    }
+    region.stops_at_failure = true;
+    region.wait_until("the replica has failed", |it| it.machines[index].recovery.is_some());
+    region.stops_at_failure = false;
+    region.kill(index);
+
+    let machine = &region.machines[index];
+    let config = ReplicaConfig {
+        genesis: region.genesis.clone(),
+        signer: machine.signer.clone(),
+        settings: region.settings.clone(),
+        disk: Arc::new(DiskWithoutDerivedFiles(disk.clone())),
+        watermark: machine.ports.watermark.borrow().clone(),
+        key_directory: KeyDirectory::new(machine.key_disk.clone()),
+        recorded_set: None,
+        incarnation: 1,
+    };
+    Replica::open(config, machine.ports.clone()).unwrap();
+    disk.clear_read_errors();
+    region.start(index);
+    region.check_history();
 }
