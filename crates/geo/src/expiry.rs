@@ -2,11 +2,12 @@
 //!
 //! It reads each unsent channel batch once to learn its earliest deadline, and again whenever that
 //! has passed. So it keeps 16 bytes for each channel batch, and a new leader needs nothing from the
-//! old one.
+//! old one. Channel batches that closed while no unsent hold had a deadline are not read.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::io;
+use std::ops::Range;
 
 use zledger_types::encoding::Format;
 use zledger_types::view::CancellationView;
@@ -22,14 +23,19 @@ const MAX_CHANNEL_BATCHES_PER_STEP: usize = 16;
 const STEP_INTERVAL_MS: u64 = 10;
 /// Bounds the holds that are proposed and not yet applied. Other links' deliveries wait behind them.
 const MAX_PROPOSED_HOLDS: usize = 4096;
+/// One in this many reads prefers an unread channel batch, which is 100,000 holds per second.
+const UNREAD_PRIORITY_PERIOD: u64 = 4;
 
 /// The expiry of the holds for one peer.
 #[derive(Default)]
 pub(crate) struct Expirer {
     /// The epoch of the time with which the holds so far were selected.
     epoch: u64,
-    /// The first channel batch that was not read.
-    next_index: u64,
+    /// The unread channel batches among those that had closed before the first step.
+    backlog: Range<u64>,
+    /// The first later channel batch that was not read. `None` until there is a view.
+    next_index: Option<u64>,
+    selection_count: u64,
     /// The earliest deadline and the index of each channel batch that was read and still has one.
     deadlines: BinaryHeap<Reverse<(u64, u64)>>,
     /// The sequence numbers of the proposed holds that have not ended. One whose deadline is
@@ -51,7 +57,8 @@ impl Expirer {
     ) -> io::Result<()> {
         let epoch = LedgerTime::unpack(view.time_ms).epoch.into();
         if !view.is_enabled || !view.has_deadlines || epoch != self.epoch {
-            *self = Self { epoch, ..Self::default() };
+            let next_index = (!view.has_deadlines).then_some(view.unsent_channel_batches.end);
+            *self = Self { epoch, next_index, ..Self::default() };
             return Ok(());
         }
         if now.monotonic_ms() < self.next_step_ms {
@@ -83,9 +90,18 @@ impl Expirer {
         Ok(())
     }
 
-    /// Returns the index of an unsent channel batch that has an overdue hold, or else of one not
-    /// yet read.
+    /// Returns the index of an unsent channel batch that has an overdue hold, or of one not yet
+    /// read. Neither kind can starve the other.
     fn select_channel_batch(&mut self, view: &CancellationView) -> Option<u64> {
+        self.selection_count += 1;
+        if self.selection_count.is_multiple_of(UNREAD_PRIORITY_PERIOD) {
+            self.select_unread_batch(view).or_else(|| self.select_overdue_batch(view))
+        } else {
+            self.select_overdue_batch(view).or_else(|| self.select_unread_batch(view))
+        }
+    }
+
+    fn select_overdue_batch(&mut self, view: &CancellationView) -> Option<u64> {
         while let Some(&Reverse((deadline_ms, index))) = self.deadlines.peek()
             && deadline_ms < get_unix_ms(view.time_ms)
         {
@@ -94,18 +110,27 @@ impl Expirer {
                 return Some(index);
             }
         }
-        let index = self.next_index.max(view.unsent_channel_batches.start);
-        (index < view.unsent_channel_batches.end).then(|| {
-            self.next_index = index + 1;
-            // Flushes of a slow link leave the deadlines of sent channel batches behind.
-            if self.deadlines.len() as u64
-                > 2 * (view.unsent_channel_batches.end - view.unsent_channel_batches.start)
-            {
-                self.deadlines
-                    .retain(|Reverse((_, index))| view.unsent_channel_batches.contains(index));
-            }
-            index
-        })
+        None
+    }
+
+    /// New channel batches precede the backlog, so that its size does not delay their holds.
+    fn select_unread_batch(&mut self, view: &CancellationView) -> Option<u64> {
+        let unsent = &view.unsent_channel_batches;
+        // Flushes of a slow link leave the deadlines of sent channel batches behind.
+        if self.deadlines.len() as u64 > 2 * (unsent.end - unsent.start) {
+            self.deadlines.retain(|Reverse((_, index))| unsent.contains(index));
+        }
+        let next_index = self.next_index.get_or_insert_with(|| {
+            self.backlog = unsent.clone();
+            unsent.end
+        });
+        let index = unsent.start.max(*next_index);
+        if index < unsent.end {
+            *next_index = index + 1;
+            return Some(index);
+        }
+        self.backlog.start = self.backlog.start.max(unsent.start);
+        self.backlog.next()
     }
 
     /// Also schedules the next read of the channel batch.
@@ -136,3 +161,6 @@ impl Expirer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
