@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use zledger_client::api::{
-    AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
+    AdminAction, AdminRequest, LinkMode, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
 };
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 use zledger_types::ProtocolVersion;
@@ -448,4 +448,25 @@ async fn operator_that_the_trust_root_does_not_list_adds_a_replica() {
     let error = unrecorded_operator.enroll_key("sg").await.unwrap_err();
     assert!(error.has_code(ProblemCode::Forbidden), "{error}");
     assert_eq!(std::fs::read(&key_file).unwrap(), key);
+}
+
+/// The operator's next command may remove the last replica that has those accounts.
+#[tokio::test]
+async fn replica_that_is_added_in_an_outage_has_copied_the_remote_accounts() {
+    let cluster =
+        start_cluster(&["sg", "fra"], 1, |options| options.topology.spare_count = 1).await;
+    wait_until("sg reads the accounts of fra", async || {
+        cluster.get_owner("fra:1:1").get_account_via("sg", &"fra:1:1".into()).await.is_ok()
+    })
+    .await;
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
+    })
+    .await;
+    let url = get_url(&cluster, "sg", 1).await;
+    cluster.run_text(&format!("admin add-replica sg {url}")).await;
+    let client = cluster.pin_client("operator", &ReplicaName::new("sg", 1));
+    let reason = client.get_status("sg").await.unwrap().waiting_for.unwrap_or_default();
+    assert!(!reason.contains("a copy of the accounts"), "the replica is waiting for {reason}");
 }

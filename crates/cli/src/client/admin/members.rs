@@ -24,7 +24,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A learner is promoted once it has executed what its region had committed this long ago.
 const MAX_LEARNER_DELAY: Duration = Duration::from_secs(1);
 /// A learner whose height stays the same for this long is given up on. Its rejoin may take longer.
+/// A new voter has as long to become ready.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Subcommand)]
@@ -213,6 +215,7 @@ impl<'a> Region<'a> {
                 _ => self.send_action(AdminAction::PromoteLearner { replica: index }).await?,
             }
         }
+        self.wait_until_ready(index, &replica_client).await?;
         match replaced.filter(|&old| self.find_member(old).is_ok()) {
             Some(old) => self.remove_replica(old).await,
             None => Ok(()),
@@ -283,6 +286,25 @@ impl<'a> Region<'a> {
                 None => eprintln!("learner {index} is at height {height} of {target_height}"),
             }
         }
+    }
+
+    /// Waits until the new voter is ready. During an outage that includes its copy of the other
+    /// regions' accounts, whose last source may be the next replica that is removed.
+    async fn wait_until_ready(&self, index: u8, replica_client: &Client) -> Result<()> {
+        let (start_time, mut reported_at) = (Instant::now(), Instant::now());
+        while let Some(reason) = replica_client.get_status(self.name).await?.waiting_for {
+            ensure!(
+                start_time.elapsed() < STALL_TIMEOUT,
+                "replica {index} is a voter, but is still waiting for {reason} after \
+                 {STALL_TIMEOUT:?}; repeat this command before you remove a replica"
+            );
+            if reported_at.elapsed() >= REPORT_INTERVAL {
+                eprintln!("replica {index} is waiting for {reason}");
+                reported_at = Instant::now();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     async fn remove_replica(&mut self, index: u8) -> Result<()> {
