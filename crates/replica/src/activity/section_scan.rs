@@ -45,8 +45,7 @@ impl ItemFilter<'_> {
         else {
             return Ok(false);
         };
-        let position = history.find_cancellation(transfer, sequence)?;
-        Ok(position.is_some_and(|position| position.height <= self.last_height))
+        history.is_cancelled_at(transfer, sequence, self.last_height)
     }
 
     fn is_selected(&self, entry: &BorrowedEntry<'_>) -> bool {

@@ -379,11 +379,40 @@ impl<'a> HistoryReader<'a> {
         transfer: &Transfer,
         sequence: u64,
     ) -> io::Result<Option<Position>> {
-        let is_cancelled = match self.find_resolution(transfer, sequence)? {
+        let is_cancelled = self.has_cancellation(transfer, sequence)?;
+        is_cancelled.then(|| self.locate_cancellation(transfer)).transpose()
+    }
+
+    /// Returns whether a block up to `height` has the cancellation or expiry of the hold `sequence`.
+    /// It reads no block unless a hash collision puts candidates on both sides of `height`.
+    pub fn is_cancelled_at(
+        &mut self,
+        transfer: &Transfer,
+        sequence: u64,
+        height: u64,
+    ) -> io::Result<bool> {
+        if !self.has_cancellation(transfer, sequence)? {
+            return Ok(false);
+        }
+        let hash = self.history.hash_key(Side::Cancellation, transfer.get_key());
+        let (mut has_earlier, mut has_later) = (false, false);
+        self.history.index.lookup_batch(&[hash], |_, packed| {
+            let candidate_height = unpack_position(packed).height;
+            has_earlier |= candidate_height <= height;
+            has_later |= candidate_height > height;
+        })?;
+        // Only a verified index is known to have the cancellation among the candidates.
+        match has_earlier != has_later && self.height >= self.view.height {
+            true => Ok(has_earlier),
+            false => Ok(self.locate_cancellation(transfer)?.height <= height),
+        }
+    }
+
+    fn has_cancellation(&mut self, transfer: &Transfer, sequence: u64) -> io::Result<bool> {
+        Ok(match self.find_resolution(transfer, sequence)? {
             None => self.get_cancellations(transfer).masks.find_reason(sequence).is_some(),
             Some(resolution) => resolution.kind == ResolutionKind::Skip,
-        };
-        is_cancelled.then(|| self.locate_cancellation(transfer)).transpose()
+        })
     }
 
     fn locate_cancellation(&mut self, transfer: &Transfer) -> io::Result<Position> {

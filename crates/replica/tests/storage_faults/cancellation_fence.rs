@@ -1,7 +1,7 @@
 //! A region that may have lost blocks refunds no unsent hold until the destination accepts its head.
 
 use zledger_replica::{ConsensusInput, Ports};
-use zledger_types::service::{ReceiptMode, RequestResult, Status};
+use zledger_types::service::{ReceiptMode, RequestResult, StatementQuery, Status};
 use zledger_types::{BankId, Control, Reason, RegionId, TransferId};
 
 use crate::recovery_quorum::{resume_without_dead_host, set_recovery_quorum};
@@ -106,4 +106,40 @@ fn batch_that_repeats_an_id_records_one_cancellation() {
         |it: &_| matches!(it, RequestResult::Recorded { status, .. } if Some(*status) == CANCELLED);
     assert!(reply.results.len() == 100 && reply.results.iter().all(is_cancelled));
     assert_eq!(reply.receipts[0].header.events.size, 1);
+}
+
+#[test]
+fn statement_does_not_read_a_block_for_each_cancelled_hold() {
+    const BLOCK_COUNT: usize = 30;
+    let mut region = Region::create(1, 0);
+    let numbers = HOLD_NUMBER..HOLD_NUMBER + 900;
+    let holds = numbers.clone().map(|number| build_transfer(number, get_account(1, 1)));
+    region.submit(0, holds.collect()).unwrap();
+    region.run_for(1000);
+    let held_time_ms = region.get_true_time_ms();
+    region.run_for(1000);
+    // Consecutive holds end in different blocks, as with unordered deadlines.
+    for offset in 0..BLOCK_COUNT {
+        let numbers = numbers.clone().skip(offset).step_by(BLOCK_COUNT);
+        let ids = numbers.map(|number| TransferId((number as u128).to_le_bytes())).collect();
+        let service = region.get_service(0);
+        let request =
+            service.cancel_transfers(Default::default(), BankId(1), ids, ReceiptMode::Shared);
+        region.run_to_completion(request).unwrap();
+    }
+    (region.settings.block_cache_weight, region.settings.scrub_bytes_per_second) = (0, 0);
+    restart_leader(&mut region);
+    let (service, disk) = (region.get_service(0), region.machines[0].disk.clone());
+    for (to_ms, expected_count) in [(Some(held_time_ms), numbers.len()), (None, 0)] {
+        let (account, from_ms) = (get_account(0, 1), to_ms.or(Some(region.get_true_time_ms())));
+        let query = StatementQuery { account, from_ms, to_ms, direction: None };
+        let cursor = region.run_to_completion(service.open_statement(query)).unwrap();
+        let start_bytes = disk.get_read_bytes();
+        let page = region.run_to_completion(service.read_statement(cursor, 1000)).unwrap();
+        let read_bytes = disk.get_read_bytes() - start_bytes;
+        assert_eq!(page.open_holds.len(), expected_count);
+        // Each lookup reads one page of the id index, and the scan reads each block once.
+        let max_bytes = numbers.len() as u64 * 4096 + (1 << 20);
+        assert!(read_bytes < max_bytes, "the page has read {read_bytes} bytes");
+    }
 }
