@@ -162,6 +162,14 @@ A defect blocks removal for its destination until it is mended. That can fill th
 An object counts as given up only if every page has its hash, it is not a misplaced part of this history, and the log has a recovery or an unproven election.
 Anything else is reported as altered, as before. In a region with such an event, a consistent forgery is therefore only superseded and logged, if another copy exists.
 
+A reader without sections first selected an object by its entries' terms, and the latest generation of one store. Rolled-back disks can repeat a term, and another store may have only the older history ([bug 422](bugs/bug-422-rebuild-reads-abandoned-history.md)).
+
+| Option | Objection |
+|---|---|
+| Compare the candidates of all destinations | Generations are numbered per store, and the store with the right one may be down |
+| A hash of the removed history in `log-start` | It changes a released format, and confirms the blocks only after all were executed |
+| **A file with the hash of each removed object's last page** | 48 bytes for each object. If it is lost together with the derived files, only the terms decide |
+
 ## Threads, errors and sizes
 
 Each destination has an uploader task, and its own threads: a runtime for a bucket, and a thread for each call to a directory, of which at most 16 may hang. A store's

@@ -128,11 +128,18 @@ fn append_archived(
     }
     let is_expected = |entry: &Entry| entry.index <= last_height && log.has_archived(entry.into());
     if let Some(last) = archive.read_last_entry()? {
-        check_continuation(&last, source.read_entries(last.index, is_expected)?.first())?;
+        check_continuation(
+            &last,
+            source.read_entries(&*log.disk, last.index, is_expected)?.first(),
+        )?;
     }
     raise_committed_height(archive, last_height);
     while archive.get_next_height() <= last_height {
-        archive.append(source.read_entries(archive.get_next_height(), is_expected)?)?;
+        archive.append(source.read_entries(
+            &*log.disk,
+            archive.get_next_height(),
+            is_expected,
+        )?)?;
         archive.flush()?;
         report_progress(archive.get_next_height() - 1, log.end.height.min(max_height));
     }

@@ -56,6 +56,7 @@ pub(crate) enum Difference {
 /// The intact blocks of one log in a directory, which is never written to.
 pub(crate) struct SurvivingLog {
     pub directory: PathBuf,
+    pub disk: Arc<OverlayDisk>,
     /// The last intact block, other than a restore's entry. Its height is 0 if there is none.
     pub end: LogPosition,
     committed_height: u64,
@@ -114,13 +115,14 @@ impl SurvivingLog {
     fn scan_log(disk: Arc<OverlayDisk>, directory: PathBuf, is_retained: bool) -> Result<Self> {
         let (recorded_height, has_rejoined) =
             (find_recorded_log_end(&*disk)?, !is_retained && has_rejoined(&*disk)?);
-        let salvage =
-            Salvage::scan(disk).with_context(|| format!("cannot read the log in {directory:?}"))?;
+        let salvage = Salvage::scan(disk.clone())
+            .with_context(|| format!("cannot read the log in {directory:?}"))?;
         let (height, committed_height) =
             (salvage.get_last_index(), salvage.get_hard_state().commit_index);
         let has_lost_tail = salvage.has_lost_tail();
         let mut log = Self {
             directory,
+            disk,
             end: LogPosition::default(),
             committed_height,
             recorded_height,

@@ -283,7 +283,10 @@ impl Maintenance {
             self.first_needed_channel_batches =
                 snapshot.first_unresolved_channel_batches().to_vec();
             if !self.context.archive.is_disabled() && !self.context.health.is_low_on_space() {
-                history.files.retain_unindexed_holds(&mut self.first_needed_channel_batches);
+                history.files.retain_unindexed_holds(
+                    snapshot.get_activity_leaf_count(),
+                    &mut self.first_needed_channel_batches,
+                );
             }
             self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
             self.context.background_work.is_writing_snapshot.store(false, Ordering::Relaxed);

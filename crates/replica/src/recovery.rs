@@ -257,7 +257,8 @@ fn open_state(
     let has_fingerprint = snapshot.has_fingerprint();
     let LoadedSnapshot { mut ledger, base_height, layout, .. } = snapshot;
     let (settings, region) = (config.settings.archive.clone(), config.signer.region);
-    let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
+    let archive =
+        Arc::new(Archive::new(settings, &config.genesis, region, files.clone(), disk.clone()));
     log.set_archive(archive.clone());
     let administration = ledger.administration();
     if !has_fingerprint
@@ -398,7 +399,7 @@ fn load_derived(
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
     let mut first_needed_channel_batches = ledger.get_first_unresolved_channel_batches();
     if !config.settings.archive.destinations.is_empty() {
-        files.retain_unindexed_holds(&mut first_needed_channel_batches);
+        files.recover_unindexed_holds(&mut first_needed_channel_batches);
     }
     files.discard_resolved_holds(&first_needed_channel_batches, u64::MAX)?;
     let read_block = |height: u64| {

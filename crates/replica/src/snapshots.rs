@@ -33,6 +33,8 @@ struct Position {
     layout: SnapshotLayout,
     /// For each region, the first hold batch that a restart from this snapshot reads.
     first_unresolved_channel_batches: Vec<u64>,
+    /// At most the number of leaves of the activity index in `layout`.
+    activity_leaf_count: u64,
 }
 
 impl SnapshotJob {
@@ -46,6 +48,8 @@ impl SnapshotJob {
         history.index.request_flush(ledger.height());
         let position = Position {
             height: ledger.height(),
+            // The index grows meanwhile, so this precedes `get_lengths`.
+            activity_leaf_count: history.files.activity.get_node_counts()[0],
             layout: SnapshotLayout {
                 term,
                 lengths: history.files.get_lengths(),
@@ -105,6 +109,11 @@ impl PendingSnapshot {
     /// For each region, the first hold batch that a restart from this snapshot reads.
     pub fn first_unresolved_channel_batches(&self) -> &[u64] {
         &self.position.first_unresolved_channel_batches
+    }
+
+    /// Returns the number of leaves after which a restart from this snapshot indexes activity again.
+    pub fn get_activity_leaf_count(&self) -> u64 {
+        self.position.activity_leaf_count
     }
 
     /// Returns the number of bytes written, which is 0 once all chunks are.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use super::slow_reads::SlowRead;
 use super::store_record::read_marker;
 use super::{Archive, StoreError};
 
@@ -41,14 +42,18 @@ impl Condition {
 }
 
 impl Archive {
-    /// Describes each outage, refusal of writes and defect.
+    /// Describes each outage, refusal of writes, slow read and defect.
     pub fn list_problems(&self) -> Vec<String> {
         let mut problems = Vec::new();
-        for (destination, condition) in self.settings.destinations.iter().zip(&self.conditions) {
-            let (address, condition) = (destination.store.get_address(), condition.lock());
+        for (destination, condition) in self.conditions.iter().enumerate() {
+            let slowness =
+                self.slow_reads[destination].lock().as_ref().map(SlowRead::describe_problem);
+            let (address, condition) =
+                (self.get_store(destination).get_address(), condition.lock());
             let defects = condition.defects.values().take(MAX_LISTED_DEFECT_COUNT);
             let causes = condition.outage.iter().chain(&condition.write_problem).cloned();
-            let causes = causes.chain(defects.map(|defect| defect.error.to_string()));
+            let causes =
+                causes.chain(slowness).chain(defects.map(|defect| defect.error.to_string()));
             problems.extend(causes.map(|cause| format!("{address}: {cause}")));
         }
         problems.dedup();
@@ -112,7 +117,10 @@ impl Archive {
     pub(super) fn list_readable(&self, number: u64) -> Vec<usize> {
         let mut working =
             Vec::from_iter((0..self.conditions.len()).filter(|&it| self.is_working(it)));
-        working.sort_by_cached_key(|&it| self.conditions[it].lock().defects.contains_key(&number));
+        working.sort_by_cached_key(|&it| {
+            let is_slow = self.is_slow(it);
+            (self.conditions[it].lock().defects.contains_key(&number), is_slow)
+        });
         working
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ pub struct MemoryArchive {
     pub markers: Mutex<BTreeMap<String, Bytes>>,
     /// Whether every call fails.
     pub is_down: AtomicBool,
+    /// Whether every read misses its deadline, if it has one.
+    pub is_slow: AtomicBool,
     /// Whether every write fails.
     pub is_read_only: AtomicBool,
     /// Whether a write flips a bit of its object, and still succeeds.
@@ -66,6 +69,15 @@ impl ArchiveStore for MemoryArchive {
         let [start, end] = [range.start, range.end].map(|offset| offset.min(object_size));
         self.max_read_bytes.fetch_max(end - start, Ordering::Relaxed);
         Ok(ObjectPart { bytes: object.slice(start as usize..end as usize), object_size })
+    }
+
+    fn read_object_within(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        _deadline: Duration,
+    ) -> Result<Option<ObjectPart>, StoreError> {
+        (!self.is_slow.load(Ordering::Relaxed)).then(|| self.read_object(name, range)).transpose()
     }
 
     fn write_object(

@@ -15,11 +15,13 @@ mod destinations;
 mod error;
 mod memory;
 mod object;
+mod object_list;
 mod offline;
 mod page_cache;
 mod reader;
 mod remover;
 mod section_reader;
+mod slow_reads;
 mod store_record;
 mod stored_object;
 #[cfg(test)]
@@ -29,6 +31,7 @@ mod uploader;
 use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -53,6 +56,17 @@ pub trait ArchiveStore: Send + Sync + Debug {
 
     /// Reads the part of the non-empty `range` that the object `name` has.
     fn read_object(&self, name: &str, range: Range<u64>) -> Result<ObjectPart, StoreError>;
+
+    /// Like [`Self::read_object`], but returns `None` if data still arrives after `deadline`. The
+    /// default is for a store that is never slow.
+    fn read_object_within(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        _deadline: Duration,
+    ) -> Result<Option<ObjectPart>, StoreError> {
+        self.read_object(name, range).map(Some)
+    }
 
     /// Stores the object `name` atomically and durably, unless it exists. Another replica may have
     /// verified that copy and removed its own segments, or it is evidence of an alteration.

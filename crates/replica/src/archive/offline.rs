@@ -7,9 +7,11 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::Entry;
+use zledger_storage::Disk;
 use zledger_types::{Genesis, RegionId};
 
 use super::object::format_name;
+use super::object_list::ObjectId;
 use super::stored_object::{Generations, read_uncertified_pages};
 use super::{ArchiveSettings, ArchiveStore, StoreError};
 use crate::history::find_partition_point;
@@ -29,15 +31,17 @@ pub struct ArchivedLog<'a> {
 
 impl ArchivedLog<'_> {
     /// Returns the entries from `height` on, at least one, and none from the first one on that is
-    /// not `is_expected`. An error names the failure of each destination.
+    /// not `is_expected`. `disk` is the data directory that has removed them. An error names the
+    /// failure of each destination.
     pub fn read_entries(
         &self,
+        disk: &dyn Disk,
         height: u64,
         is_expected: impl Fn(&Entry) -> bool,
     ) -> io::Result<Vec<Entry>> {
-        let mut causes = Vec::new();
+        let (id, mut causes) = (ObjectId::find(disk, height), Vec::new());
         for store in self.settings.destinations.iter().map(|destination| &*destination.store) {
-            match self.read_from_store(store, height, &is_expected) {
+            match self.read_from_store(store, height, id, &is_expected) {
                 Ok(entries) => return Ok(entries),
                 Err(error) => causes.push(format!("{}: {error}", store.get_address())),
             }
@@ -52,6 +56,7 @@ impl ArchivedLog<'_> {
         &self,
         store: &dyn ArchiveStore,
         height: u64,
+        id: Option<ObjectId>,
         is_expected: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, StoreError> {
         let list_generations = |number| {
@@ -63,16 +68,18 @@ impl ArchivedLog<'_> {
             let last_height = objects.iter().map(|object| object.index.get_last_height()).max();
             Ok(last_height.is_some_and(|last_height| last_height < height))
         };
-        let mut end = 1;
-        while end < height && is_before(end)? {
-            end *= 2;
-        }
-        let mut number =
+        let search_number = || {
+            let mut end = 1;
+            while end < height && is_before(end)? {
+                end *= 2;
+            }
             find_partition_point(end / 2..end, |it| is_before(it).map_err(io::Error::other))
-                .map_err(|error| StoreError::Unavailable(error.to_string()))?;
+                .map_err(|error| StoreError::Unavailable(error.to_string()))
+        };
+        let mut number = id.map_or_else(search_number, |id| Ok(id.number))?;
         let list_generations = |number| list_generations(number).map(Arc::new);
         let source = (store, list_generations, &mut number);
-        let pages = read_uncertified_pages(source, (height, READ_BYTES), is_expected)?;
+        let pages = read_uncertified_pages(source, (height, READ_BYTES), id, is_expected)?;
         Ok(pages.into_iter().flatten().skip_while(|entry| entry.index < height).collect())
     }
 }

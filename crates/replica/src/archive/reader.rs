@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zledger_consensus::{Entry, LogSource};
-use zledger_storage::{ArchiveSource, LogStart, check_may_wait};
+use zledger_storage::{ArchiveSource, Disk, LogStart, check_may_wait};
 use zledger_types::{Genesis, RegionId};
 
 use super::access::Waiters;
 use super::destinations::Condition;
 use super::object::{ObjectIndex, format_name};
+use super::object_list::ObjectId;
 use super::page_cache::PageCache;
+use super::slow_reads::SlowRead;
 use super::store_record::format_marker_name;
 use super::stored_object::{Generations, StoredObject, read_uncertified_pages};
 use super::{ArchiveError, ArchiveSettings, ArchiveStore, StoreError};
@@ -26,6 +28,8 @@ const READ_AHEAD_BYTES: u64 = 2 << 20;
 
 /// A destination and an object number.
 type ObjectKey = (usize, u64);
+/// A destination, and the view of its store that a read uses.
+type Source<'a> = (usize, &'a dyn ArchiveStore);
 
 /// A region's objects in all destinations.
 pub(crate) struct Archive {
@@ -33,8 +37,11 @@ pub(crate) struct Archive {
     genesis: Arc<Genesis>,
     region: RegionId,
     pub files: Files,
+    pub(super) disk: Arc<dyn Disk>,
     /// By destination.
     pub(super) conditions: Vec<Mutex<Condition>>,
+    /// By destination. Reads prefer a destination that has none.
+    pub(super) slow_reads: Vec<Mutex<Option<SlowRead>>>,
     /// Oldest first.
     indexes: Mutex<VecDeque<(ObjectKey, Arc<Generations>)>>,
     pages: Mutex<PageCache>,
@@ -47,13 +54,16 @@ impl Archive {
         genesis: &Arc<Genesis>,
         region: RegionId,
         files: Files,
+        disk: Arc<dyn Disk>,
     ) -> Self {
         Self {
             genesis: genesis.clone(),
             region,
             conditions: settings.destinations.iter().map(|_| Mutex::default()).collect(),
+            slow_reads: settings.destinations.iter().map(|_| Mutex::default()).collect(),
             settings,
             files,
+            disk,
             indexes: Mutex::default(),
             pages: Mutex::default(),
             waiters: Waiters::default(),
@@ -114,9 +124,18 @@ impl Archive {
         number: u64,
         is_match: impl Fn(&ObjectIndex) -> bool,
     ) -> Result<Generations, StoreError> {
+        self.search_generations(self.get_store(destination), number, is_match)
+    }
+
+    fn search_generations(
+        &self,
+        store: &dyn ArchiveStore,
+        number: u64,
+        is_match: impl Fn(&ObjectIndex) -> bool,
+    ) -> Result<Generations, StoreError> {
         let name = format_name(&self.genesis, self.region, number);
         let page_count = self.settings.object_section_count;
-        Generations::search(self.get_store(destination), name, page_count, is_match)
+        Generations::search(store, name, page_count, is_match)
     }
 
     pub(super) fn discard_index(&self, destination: usize, number: u64) {
@@ -126,9 +145,11 @@ impl Archive {
     /// Returns the generations up to one that `is_match`, or all of them.
     fn search_cached(
         &self,
-        key @ (destination, number): ObjectKey,
+        (destination, store): Source<'_>,
+        number: u64,
         is_match: impl Fn(&ObjectIndex) -> bool,
     ) -> Result<Arc<Generations>, StoreError> {
+        let key = (destination, number);
         let is_usable = |generations: &Generations| {
             !generations.has_match || generations.objects.iter().any(|it| is_match(&it.index))
         };
@@ -137,7 +158,7 @@ impl Archive {
         {
             return Ok(generations.clone());
         }
-        let generations = Arc::new(self.search_store(destination, number, is_match)?);
+        let generations = Arc::new(self.search_generations(store, number, is_match)?);
         if !generations.objects.is_empty() {
             let mut indexes = self.indexes.lock();
             if indexes.len() == MAX_CACHED_INDEX_COUNT {
@@ -151,12 +172,12 @@ impl Archive {
     /// Returns the generation of the object `number` whose `page` is `section`.
     pub(super) fn open_object(
         &self,
-        destination: usize,
+        source: Source<'_>,
         number: u64,
         (page, section): (usize, &Section),
     ) -> Result<StoredObject, StoreError> {
         let is_match = |index: &ObjectIndex| index.has_section(page, section);
-        let generations = self.search_cached((destination, number), is_match)?;
+        let generations = self.search_cached(source, number, is_match)?;
         let object = generations.objects.iter().rfind(|object| is_match(&object.index));
         object.cloned().ok_or_else(|| generations.describe_mismatch())
     }
@@ -189,18 +210,30 @@ impl Archive {
         let first_number = section_index / self.settings.object_section_count;
         let is_scan = self.pages.lock().find_page(height - 1).is_some();
         let max_bytes = if is_scan { READ_AHEAD_BYTES } else { 0 };
-        for destination in self.list_readable(first_number) {
+        let id = if has_section { None } else { ObjectId::find(&*self.disk, height) };
+        let first_number = id.map_or(first_number, |id| id.number);
+        // A slow destination is tried again without a deadline, after all others.
+        let mut attempts =
+            VecDeque::from_iter(self.list_readable(first_number).into_iter().map(|it| (it, false)));
+        while let Some((destination, is_retry)) = attempts.pop_front() {
+            let deadline_store = self.get_deadline_store(destination);
+            let has_deadline = !is_retry && attempts.iter().any(|it| !self.is_slow(it.0));
+            let store = if has_deadline { &deadline_store } else { self.get_store(destination) };
+            let source = (destination, store);
             let mut number = first_number;
             let result = match &section {
-                Some(it) => self.fetch_certified_pages(destination, (section_index, it), max_bytes),
+                Some(it) => self.fetch_certified_pages(source, (section_index, it), max_bytes),
                 None => {
-                    let list = |number| self.search_cached((destination, number), |_| false);
-                    let source = (self.get_store(destination), list, &mut number);
-                    read_uncertified_pages(source, (height, max_bytes), |it| start.has_entry(it))
+                    let list = |number| self.search_cached(source, number, |_| false);
+                    let source = (store, list, &mut number);
+                    read_uncertified_pages(source, (height, max_bytes), id, |it| {
+                        start.has_entry(it)
+                    })
                 }
             };
             match result {
                 Ok(pages) => return Ok(pages),
+                Err(_) if deadline_store.has_expired() => attempts.push_back((destination, true)),
                 Err(error) => self.record_failure(destination, number, &error),
             }
         }
@@ -210,14 +243,14 @@ impl Archive {
 
     fn fetch_certified_pages(
         &self,
-        destination: usize,
+        source @ (_, store): Source<'_>,
         (section_index, section): (u64, &Section),
         max_bytes: u64,
     ) -> Result<Vec<Vec<Entry>>, StoreError> {
         let page_count = self.settings.object_section_count;
         let (number, page) = (section_index / page_count, (section_index % page_count) as usize);
-        let object = self.open_object(destination, number, (page, section))?;
-        let mut pages = object.read_pages(self.get_store(destination), page, max_bytes)?;
+        let object = self.open_object(source, number, (page, section))?;
+        let mut pages = object.read_pages(store, page, max_bytes)?;
         let is_certified = |offset: usize| {
             let section = self.files.read_section(section_index + offset as u64);
             section.is_ok_and(|section| object.index.has_section(page + offset, &section))

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use zledger_storage::LogRepair;
 
 use super::archiver::{Step, Task};
+use super::object_list::ObjectListWriter;
 use super::store_record::{StoreRecord, read_marker};
 
 /// What removing a segment counts as in the background budget.
@@ -17,11 +18,15 @@ const REMOVAL_COST_BYTES: u64 = 4 << 20;
 pub(super) struct Remover {
     /// For each destination, the first object of the local log that was not read back from it.
     verified_counts: Vec<u64>,
+    object_list: ObjectListWriter,
 }
 
 impl Remover {
     pub fn new(destination_count: usize) -> Self {
-        Self { verified_counts: vec![0; destination_count] }
+        Self {
+            verified_counts: vec![0; destination_count],
+            object_list: ObjectListWriter::default(),
+        }
     }
 }
 
@@ -29,6 +34,11 @@ impl Task for Remover {
     /// Removes the first segment, or verifies the next copy that this needs.
     fn run_step(&mut self, step: &Step) -> io::Result<u64> {
         let (archive, history) = (step.archive, &step.context.history);
+        // After an installation or an upgrade, the list lacks objects that are already removed.
+        let Some(counts) = step.count_objects()? else { return Ok(0) };
+        if self.object_list.record_count < counts.removed {
+            return self.object_list.extend_list(archive, counts.removed);
+        }
         let max_height = step.snapshot_height.min(history.files.activity.get_indexed_height());
         let next_start = history.log.find_next_start(archive.settings.local_log_bytes);
         let Some(first_index) = next_start.filter(|&it| it <= max_height && !step.is_paused) else {
@@ -70,6 +80,9 @@ impl Task for Remover {
         }
         if !archive.is_sufficient(&confirmed) {
             return Ok(0);
+        }
+        while self.object_list.record_count <= last_number {
+            self.object_list.extend_list(archive, last_number + 1)?;
         }
         let configuration_index =
             history.files.read_section(section_index)?.totals.configuration_index;

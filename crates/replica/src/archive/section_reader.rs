@@ -27,10 +27,10 @@ impl SectionReader {
             let page_count = archive.get_object_section_count();
             let (number, page) = (index / page_count, (index % page_count) as usize);
             let pages = archive.list_readable(number).into_iter().find_map(|destination| {
-                let object = archive.open_object(destination, number, (page, section));
+                let store = archive.get_store(destination);
+                let object = archive.open_object((destination, store), number, (page, section));
                 let result = object.and_then(|object| {
-                    let pages =
-                        object.read_pages(archive.get_store(destination), page, SCAN_BYTES)?;
+                    let pages = object.read_pages(store, page, SCAN_BYTES)?;
                     Ok(object.index.pages[page..].iter().map(|it| it.hash).zip(pages).collect())
                 });
                 result.map_err(|error| archive.record_failure(destination, number, &error)).ok()

@@ -11,6 +11,7 @@ use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
 
 use super::object::{INDEX_BYTES, ObjectIndex, create_alteration_error, encode_index};
+use super::object_list::ObjectId;
 use super::{ArchiveStore, StoreError};
 use crate::LogPage;
 
@@ -175,7 +176,8 @@ impl Generations {
 /// Returns the page that has `height`, and those after it that fit in `max_bytes`, for a reader that
 /// has no section to compare them with. They end before the first entry that is not `is_expected`.
 ///
-/// `number` starts at or before the object. After a failure, it is that of the failed one.
+/// With `id`, no other object is used. `number` starts at that object, or else at or before the one
+/// that has `height`. After a failure, it is that of the failed one.
 pub(super) fn read_uncertified_pages(
     (store, list_generations, number): (
         &dyn ArchiveStore,
@@ -183,6 +185,7 @@ pub(super) fn read_uncertified_pages(
         &mut u64,
     ),
     (height, max_bytes): (u64, u64),
+    id: Option<ObjectId>,
     is_expected: impl Fn(&Entry) -> bool,
 ) -> Result<Vec<Vec<Entry>>, StoreError> {
     // Two histories can have `height` in objects of different numbers.
@@ -190,10 +193,14 @@ pub(super) fn read_uncertified_pages(
     let mut failure = loop {
         let generations = list_generations(*number)?;
         for object in &generations.objects {
-            let page = object.index.find_page(height);
+            let last_page_hash = object.index.pages.last().map(|page| page.hash);
+            let is_own = id.is_none_or(|id| Some(id.last_page_hash) == last_page_hash);
+            let page = object.index.find_page(height).filter(|_| is_own);
             candidates.extend(page.map(|page| (*number, object.clone(), page)));
         }
-        if generations.objects.iter().all(|object| object.index.get_last_height() >= height) {
+        if id.is_some()
+            || generations.objects.iter().all(|object| object.index.get_last_height() >= height)
+        {
             break generations.describe_mismatch();
         }
         *number += 1;

@@ -11,6 +11,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Block, Genesis, Region, RegionId, SigningKey};
 
 use super::object::{ObjectEncoder, format_name};
+use super::object_list::ObjectListWriter;
 use super::*;
 use crate::LogPage;
 use crate::history::{Files, History, RunningTotals, Section};
@@ -68,11 +69,28 @@ fn create_genesis() -> Arc<Genesis> {
 
 /// Returns a reader of `store` that has no sections.
 fn open_archive(store: &Arc<MemoryArchive>, object_section_count: u64) -> Archive {
-    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
-    let destinations = vec![ArchiveDestination { store: store.clone(), is_replicated: true }];
+    open_destinations(
+        std::slice::from_ref(store),
+        object_section_count,
+        Arc::new(MemoryDisk::new()),
+    )
+}
+
+/// Returns a reader of `stores` that has no sections, in the data directory `disk`.
+fn open_destinations(
+    stores: &[Arc<MemoryArchive>],
+    object_section_count: u64,
+    disk: Arc<dyn Disk>,
+) -> Archive {
+    let create_destination = |store: &Arc<MemoryArchive>| ArchiveDestination {
+        store: store.clone(),
+        is_replicated: true,
+    };
+    let destinations = stores.iter().map(create_destination).collect();
+    let derived_disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     let settings = ArchiveSettings { destinations, object_section_count, ..Default::default() };
-    let files = Files::open(&disk, 1, &Default::default(), 1).unwrap();
-    Archive::new(settings, &create_genesis(), RegionId(0), files)
+    let files = Files::open(&derived_disk, 1, &Default::default(), 1).unwrap();
+    Archive::new(settings, &create_genesis(), RegionId(0), files, disk)
 }
 
 /// Stores `entries` in objects of `page_count` pages, whose names end with `suffix`.
@@ -151,11 +169,66 @@ fn reader_without_sections_selects_the_generation_of_its_log() {
             let read = archive.read_archived_entries(&start, entry.index..entry.index + 1, 0);
             assert_eq!(read.unwrap()[0], *entry);
             assert_eq!(
-                offline.read_entries(entry.index, |it| start.has_entry(it)).unwrap()[0],
+                offline
+                    .read_entries(&*archive.disk, entry.index, |it| start.has_entry(it))
+                    .unwrap()[0],
                 *entry
             );
         }
     }
+}
+
+#[test]
+fn reader_without_sections_rejects_another_history_of_the_same_term() {
+    let [abandoned, entries] =
+        [1, 2].map(|size| Vec::from_iter((1..=8).map(|index| create_entry(index, 1, size))));
+    let stores = [(); 2].map(|()| Arc::new(MemoryArchive::default()));
+    let (disk, start): (Arc<dyn Disk>, _) = (Arc::new(MemoryDisk::new()), create_start(&entries));
+    // The second history replaces the records of the first.
+    for (store, history) in stores.iter().zip([&abandoned, &entries]) {
+        upload_entries(store, history, 2, "");
+        let archive = open_destinations(&stores, 2, disk.clone());
+        create_sections(history).iter().for_each(|it| append_section(&archive.files, it));
+        ObjectListWriter::default().extend_list(&archive, 4).unwrap();
+    }
+    for is_down in [false, true] {
+        stores[1].is_down.store(is_down, Ordering::Relaxed);
+        let archive = open_destinations(&stores, 2, disk.clone());
+        let (settings, genesis) = (&archive.settings, &create_genesis());
+        let offline = ArchivedLog { settings, genesis, region: RegionId(0) };
+        for entry in &entries {
+            for result in [
+                archive.read_archived_entries(&start, entry.index..entry.index + 1, 0),
+                offline.read_entries(&*disk, entry.index, |it| start.has_entry(it)),
+            ] {
+                assert_eq!(result.as_ref().ok().map(|it| &it[0]), (!is_down).then_some(entry));
+            }
+        }
+    }
+}
+
+#[test]
+fn slow_destination_is_reported_and_read_only_as_the_last_resort() {
+    let entries = Vec::from_iter((1..=8).map(|index| create_entry(index, 1, 0)));
+    let stores = [(); 2].map(|()| Arc::new(MemoryArchive::default()));
+    stores.iter().for_each(|store| upload_entries(store, &entries, 2, ""));
+    let archive = open_destinations(&stores, 2, Arc::new(MemoryDisk::new()));
+    create_sections(&entries).iter().for_each(|it| append_section(&archive.files, it));
+    let check_read = |index: u64| {
+        let read = archive.read_entries(index, index + 1, 0).unwrap();
+        assert_eq!(read[0], entries[index as usize - 1]);
+    };
+    stores[0].is_slow.store(true, Ordering::Relaxed);
+    [1, 3].into_iter().for_each(check_read);
+    assert_eq!(stores[0].max_read_bytes.load(Ordering::Relaxed), 0);
+    archive.probe_speed(0);
+    assert!(archive.list_problems().concat().contains("it is slow"));
+    stores[0].is_slow.store(false, Ordering::Relaxed);
+    archive.probe_speed(0);
+    assert_eq!(archive.list_problems(), [""; 0]);
+    stores[0].is_slow.store(true, Ordering::Relaxed);
+    stores[1].is_down.store(true, Ordering::Relaxed);
+    [5, 7].into_iter().for_each(check_read);
 }
 
 /// Returns a log with `local_entries`, whose earlier ones have term 1 and are unavailable.

@@ -141,6 +141,7 @@ impl Uploader {
             let number = step.context.incarnation.wrapping_add(self.audit.0) % counts.removed;
             let interval_us = step.archive.settings.verification_interval_ms * 1000;
             self.audit = (self.audit.0 + 1, step.now_us + interval_us);
+            step.archive.probe_speed(self.destination);
             cost += step.archive.check_object(self.destination, number, true)?.unwrap_or(0);
         }
         cost += self.check_next_objects(step)?;

@@ -13,7 +13,9 @@ use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::Format;
 use zledger_types::encoding::Tag;
-use zledger_types::{Checkpoint, Hash, HoldBatch, MaskTable, OutcomeBatch, RegionId, Stream};
+use zledger_types::{
+    CancellationMask, Checkpoint, Hash, HoldBatch, MaskTable, OutcomeBatch, RegionId, Stream,
+};
 
 use super::ExecutedBlock;
 use super::block_files::BlockFiles;
@@ -143,6 +145,19 @@ impl HashedFile {
         let record = self.records.read(index)?;
         self.verify_records(index, std::slice::from_ref(&record))?;
         Ok(record)
+    }
+
+    /// Makes the hold batch `record` at `index` readable, if it leads to the root with `mask`.
+    pub fn adopt_masked_record(
+        &self,
+        index: u64,
+        record: &[u8],
+        mask: &CancellationMask,
+    ) -> io::Result<()> {
+        let hash = hash_record(record);
+        self.verify_leaves(index, &[mask.compute_leaf(hash)])?;
+        self.record_hashes.insert_hash(index, hash);
+        Ok(())
     }
 
     /// Like [`Self::read_verified_record`], for consecutive records.

@@ -51,7 +51,7 @@ use self::digests::BlockDigests;
 pub(crate) use self::event_source::EventSource;
 use self::event_source::{MAX_CACHED_SOURCE_BYTES, SourceKey};
 pub(crate) use self::files::{
-    FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
+    FileLengths, Files, HashedFile, INDEX_NAME, PeerFiles, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 use self::key_hasher::KeyHasher;
@@ -60,6 +60,9 @@ use self::outline::{MAX_OUTLINE_WEIGHT, Outline};
 use self::payments::FoundingBanks;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 use self::recent_ranges::RecentRanges;
+#[cfg(test)]
+pub(crate) use self::resolutions::Resolution;
+pub(crate) use self::resolutions::ResolutionKind;
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
 

@@ -40,6 +40,7 @@ impl HistoryCopy {
         plan: HistoryPlan,
         (config, index_secret): (&ReplicaConfig, &[u8; 16]),
         (files, index, log): (Files, Index, &LogCopy),
+        disk: &Arc<dyn Disk>,
         fetcher: &mut Fetcher,
     ) -> Self {
         fetcher.push_tree(PartTree::Checkpoints, plan.checkpoints, files.checkpoints.records.len());
@@ -55,8 +56,13 @@ impl HistoryCopy {
         fetcher.push_tree(tree, plan.certified.root.sections, files.sections.records.len());
         index.set_summary_deferred(true);
         let (genesis, region) = (config.genesis.clone(), config.signer.region);
-        let archive =
-            Archive::new(config.settings.archive.clone(), &genesis, region, files.clone());
+        let archive = Archive::new(
+            config.settings.archive.clone(),
+            &genesis,
+            region,
+            files.clone(),
+            disk.clone(),
+        );
         let view = Ledger::new(genesis.clone(), region).get_view();
         Self {
             plan,

@@ -173,8 +173,13 @@ impl Installer {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let parameters = (&self.config, &health.get_identity().index_secret);
-        let mut copy =
-            HistoryCopy::start(plan, parameters, (files, index, &self.log), &mut fetcher);
+        let mut copy = HistoryCopy::start(
+            plan,
+            parameters,
+            (files, index, &self.log),
+            &self.disk,
+            &mut fetcher,
+        );
         copy.store_progress(&self.disk)?;
         self.phase = Phase::History(copy.into(), fetcher);
         Ok(())

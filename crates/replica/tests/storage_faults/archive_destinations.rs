@@ -225,6 +225,71 @@ fn history_after_a_restore_is_archived_beside_the_one_that_it_gave_up() {
 }
 
 #[test]
+fn rebuild_waits_for_the_destination_that_has_its_history() {
+    let (mut region, stores) = create_region(&["a", "b"], true);
+    wait_until_removed(&mut region);
+    region.run_for(5000);
+    let old_disks = [0, 1, 2].map(|index| region.machines[index].disk.deep_copy());
+    let transfer_count = region.positions.len();
+    // This election takes the term that the restored region uses again.
+    region.start_all();
+    extend_history(&mut region);
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    let lost_height = region.positions.last().unwrap().height;
+    (0..).zip(old_disks).for_each(|(index, disk)| region.restore_machine(index, disk));
+    region.positions.truncate(transfer_count);
+    stores[0].is_read_only.store(true, Ordering::Relaxed);
+    region.start_all();
+    region.run_for(30_000);
+    (0..2).for_each(|_| extend_history(&mut region));
+    assert!(get_storage(&region, 1).first_local_height > lost_height);
+    region.kill(1);
+    region.machines[1].disk.remove("derived-blocks.offsets").unwrap();
+    stores[1].is_down.store(true, Ordering::Relaxed);
+    region.start(1);
+    region.run_for(10_000);
+    stores[1].is_down.store(false, Ordering::Relaxed);
+    region.wait_until("it is rebuilt", |region| region.is_ready(1));
+    region.check_history();
+}
+
+/// Bug 425: nothing tells the mount point from a new store.
+#[test]
+#[should_panic(expected = "segments were removed for the mount point")]
+fn first_contact_with_an_unmounted_store_allows_no_removal() {
+    let store = Arc::new(MemoryArchive { is_unmounted: true.into(), ..MemoryArchive::default() });
+    let mut region = Region::create(3, 4);
+    region.settings.state_root_interval = 200;
+    let archive = &mut region.settings.archive;
+    archive.destinations.push(ArchiveDestination { store, is_replicated: true });
+    (archive.local_log_bytes, archive.object_section_count) = (0, 4);
+    region.start_all();
+    (0..3).for_each(|_| extend_history(&mut region));
+    assert_eq!(list_first_heights(&region), [1; 3], "segments were removed for the mount point");
+}
+
+/// Bug 426: the new replica must index the archived blocks before it serves any feed.
+#[test]
+#[should_panic(expected = "the feed's end needs the archive")]
+fn restarted_replica_serves_local_entries_before_it_has_indexed_the_archive() {
+    let (mut region, store) = create_archived_region();
+    region.format(2, DiskOrigin::Replaced);
+    region.start(2);
+    region.wait_until("it has installed", |region| region.get_status(2).height > 0);
+    store.is_down.store(true, Ordering::Relaxed);
+    region.kill(2);
+    region.start(2);
+    region.send_transfers(4);
+    region.wait_until("it is ready", |region| region.is_ready(2));
+    let [expected, actual] = [0, 2].map(|index| {
+        let service = region.get_service(index);
+        region.run_to_completion(service.read_feed(BankId(1), 1 + 2 * 682, 1))
+    });
+    assert_eq!(expected.unwrap().entries.len(), 1);
+    assert!(actual.is_ok(), "the feed's end needs the archive: {:?}", actual.err());
+}
+
+#[test]
 fn large_lookup_waits_for_the_archive_only_on_its_threads() {
     let (mut region, _store) = create_archived_region();
     // The scrub and the indexes would fill the cache.

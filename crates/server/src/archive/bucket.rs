@@ -22,7 +22,10 @@ use tokio::runtime::{Builder, Runtime};
 use zledger_config::S3Config;
 use zledger_replica::{ArchiveStore, ObjectPart, StoreError};
 
-use super::call::{READ_TIMEOUT, WRITE_TIMEOUT, Worker, create_call, create_timeout_error};
+use super::call::{
+    NO_DEADLINE, READ_TIMEOUT, WRITE_TIMEOUT, Worker, create_call, create_timeout_error,
+    require_completion,
+};
 use crate::scheduling::ThreadClass;
 
 /// What Signature Version 4 encodes in a key.
@@ -101,13 +104,13 @@ impl Bucket {
 
     fn run_call<T: Send + 'static, Call: Future<Output = Result<T, StoreError>> + Send>(
         &self,
-        (timeout, chunks): (Duration, &mut dyn Iterator<Item = Bytes>),
+        (timeout, deadline, chunks): (Duration, Duration, &mut dyn Iterator<Item = Bytes>),
         call: impl FnOnce(Arc<Connector>, Worker<T>) -> Call + Send + 'static,
-    ) -> Result<T, StoreError> {
+    ) -> Result<Option<T>, StoreError> {
         let ((caller, worker), connector) = (create_call(), self.connector.clone());
         let run = async move { worker.send_result(call(connector, worker.clone()).await) };
         let task = self.runtime.as_ref().expect("only the drop takes it").spawn(run);
-        let result = caller.wait_for_result(timeout, chunks);
+        let result = caller.wait_for_result((timeout, deadline), chunks);
         task.abort();
         result.unwrap_or_else(|| Err(create_timeout_error(timeout)))
     }
@@ -130,18 +133,33 @@ impl ArchiveStore for Bucket {
     }
 
     fn read_object(&self, name: &str, range: Range<u64>) -> Result<ObjectPart, StoreError> {
+        self.read_object_within(name, range, NO_DEADLINE).map(require_completion)
+    }
+
+    fn read_object_within(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        deadline: Duration,
+    ) -> Result<Option<ObjectPart>, StoreError> {
         let name = name.to_owned();
-        self.run_call((READ_TIMEOUT, &mut std::iter::empty()), async move |connector, worker| {
-            let mut delays = RETRY_DELAYS.into_iter();
-            loop {
-                match (connector.fetch_range(&name, range.clone(), &worker).await, delays.next()) {
-                    (Err(StoreError::Unavailable(_) | StoreError::Refused(_)), Some(delay)) => {
-                        tokio::time::sleep(delay).await;
+        self.run_call(
+            (READ_TIMEOUT, deadline, &mut std::iter::empty()),
+            async move |connector, worker| {
+                let mut delays = RETRY_DELAYS.into_iter();
+                loop {
+                    match (
+                        connector.fetch_range(&name, range.clone(), &worker).await,
+                        delays.next(),
+                    ) {
+                        (Err(StoreError::Unavailable(_) | StoreError::Refused(_)), Some(delay)) => {
+                            tokio::time::sleep(delay).await;
+                        }
+                        (result, _) => return result,
                     }
-                    (result, _) => return result,
                 }
-            }
-        })
+            },
+        )
     }
 
     /// It does not repeat a request, because `chunks` is consumed. The uploader does.
@@ -161,8 +179,8 @@ impl ArchiveStore for Bucket {
             headers.push((IF_NONE_MATCH, "*".to_owned()));
         }
         let key = name.to_owned();
-        let (status, code) =
-            self.run_call((WRITE_TIMEOUT, chunks), async move |connector, worker| {
+        let (status, code) = self
+            .run_call((WRITE_TIMEOUT, NO_DEADLINE, chunks), async move |connector, worker| {
                 let chunks = futures_util::stream::try_unfold(size, move |remaining_bytes| {
                     let request = (remaining_bytes > 0).then(|| worker.request_chunk());
                     async move {
@@ -175,7 +193,8 @@ impl ArchiveStore for Bucket {
                 let body = Some(Body::wrap_stream(chunks));
                 Ok(read_status(connector.send_request(Method::PUT, &key, headers, body).await?)
                     .await)
-            })?;
+            })
+            .map(require_completion)?;
         if status == StatusCode::NOT_IMPLEMENTED {
             self.lacks_conditional_writes.store(true, Ordering::Relaxed);
         }

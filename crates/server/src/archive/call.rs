@@ -1,7 +1,7 @@
 //! A call of a store, which runs on another thread and fails once it has been silent for a timeout.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -11,8 +11,10 @@ use zledger_replica::StoreError;
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store syncs an object before it answers.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A store that transfers less than this within a timeout counts as silent.
+/// An upload, or a read of a directory, counts as silent if it transfers less within a timeout.
 pub(super) const CHUNK_BYTES: usize = 64 << 10;
+
+pub(super) const NO_DEADLINE: Duration = Duration::MAX;
 
 enum Event<T> {
     Progress,
@@ -33,15 +35,16 @@ pub(super) fn create_call<T>() -> (Caller<T>, Worker<T>) {
 
 impl<T> Caller<T> {
     /// Supplies `chunks` as the worker asks for them, and returns its result. Returns `None` once it
-    /// has been silent for `timeout`.
+    /// has been silent for `timeout`, and `Ok(None)` if it still makes progress after `deadline`.
     pub fn wait_for_result(
         self,
-        timeout: Duration,
+        (timeout, deadline): (Duration, Duration),
         chunks: &mut dyn Iterator<Item = Bytes>,
-    ) -> Option<Result<T, StoreError>> {
-        let mut remainder = Bytes::new();
+    ) -> Option<Result<Option<T>, StoreError>> {
+        let (start, mut remainder) = (Instant::now(), Bytes::new());
         loop {
             match self.0.recv_timeout(timeout) {
+                Ok(Event::Progress) if start.elapsed() > deadline => return Some(Ok(None)),
                 Ok(Event::Progress) => {}
                 Ok(Event::ChunkRequest(reply)) => {
                     if remainder.is_empty() {
@@ -50,7 +53,7 @@ impl<T> Caller<T> {
                     }
                     _ = reply.send(remainder.split_to(remainder.len().min(CHUNK_BYTES)));
                 }
-                Ok(Event::End(result)) => return Some(result),
+                Ok(Event::End(result)) => return Some(result.map(Some)),
                 Err(RecvTimeoutError::Timeout) => return None,
                 Err(RecvTimeoutError::Disconnected) => {
                     return Some(Err(StoreError::Unavailable("the call was aborted".to_owned())));
@@ -82,6 +85,11 @@ impl<T> Worker<T> {
     pub fn send_result(&self, result: Result<T, StoreError>) {
         _ = self.0.send(Event::End(result));
     }
+}
+
+/// Returns the value of a call whose deadline is [`NO_DEADLINE`].
+pub(super) fn require_completion<T>(value: Option<T>) -> T {
+    value.expect("no call outlasts NO_DEADLINE")
 }
 
 pub(super) fn create_timeout_error(timeout: Duration) -> StoreError {

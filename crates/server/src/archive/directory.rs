@@ -13,7 +13,8 @@ use bytes::Bytes;
 use zledger_replica::{ArchiveStore, ObjectPart, StoreError};
 
 use super::call::{
-    CHUNK_BYTES, READ_TIMEOUT, WRITE_TIMEOUT, Worker, create_call, create_timeout_error,
+    CHUNK_BYTES, NO_DEADLINE, READ_TIMEOUT, WRITE_TIMEOUT, Worker, create_call,
+    create_timeout_error, require_completion,
 };
 use crate::scheduling::ThreadClass;
 
@@ -38,9 +39,9 @@ impl Directory {
     /// Runs `call` with the root, on a new thread.
     fn run_call<T: Send + 'static>(
         &self,
-        (timeout, chunks): (Duration, &mut dyn Iterator<Item = Bytes>),
+        (timeout, deadline, chunks): (Duration, Duration, &mut dyn Iterator<Item = Bytes>),
         call: impl FnOnce(&Path, &Worker<T>) -> Result<T, StoreError> + Send + 'static,
-    ) -> Result<T, StoreError> {
+    ) -> Result<Option<T>, StoreError> {
         let lock_threads = || self.hung_threads.lock().expect("no holder panics");
         lock_threads().retain(|thread| !thread.is_finished());
         if lock_threads().len() >= MAX_HUNG_THREAD_COUNT {
@@ -55,7 +56,7 @@ impl Directory {
         };
         let builder = std::thread::Builder::new().name("archive".to_owned());
         let thread = builder.spawn(run).map_err(create_outage_error)?;
-        caller.wait_for_result(timeout, chunks).unwrap_or_else(|| {
+        caller.wait_for_result((timeout, deadline), chunks).unwrap_or_else(|| {
             lock_threads().push(thread);
             Err(create_timeout_error(timeout))
         })
@@ -68,14 +69,24 @@ impl ArchiveStore for Directory {
     }
 
     fn get_failure_domain(&self) -> Result<String, StoreError> {
-        self.run_call((READ_TIMEOUT, &mut std::iter::empty()), |root, _| {
+        self.run_call((READ_TIMEOUT, NO_DEADLINE, &mut std::iter::empty()), |root, _| {
             Ok(format!("device {}", fs::metadata(root).map_err(create_outage_error)?.dev()))
         })
+        .map(require_completion)
     }
 
     fn read_object(&self, name: &str, range: Range<u64>) -> Result<ObjectPart, StoreError> {
+        self.read_object_within(name, range, NO_DEADLINE).map(require_completion)
+    }
+
+    fn read_object_within(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        deadline: Duration,
+    ) -> Result<Option<ObjectPart>, StoreError> {
         let name = name.to_owned();
-        self.run_call((READ_TIMEOUT, &mut std::iter::empty()), move |root, worker| {
+        self.run_call((READ_TIMEOUT, deadline, &mut std::iter::empty()), move |root, worker| {
             read_file(&root.join(&name), range, worker).map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => StoreError::Missing(name),
                 _ => StoreError::Refused(format!("{name}: {error}")),
@@ -90,10 +101,11 @@ impl ArchiveStore for Directory {
         chunks: &mut dyn Iterator<Item = Bytes>,
     ) -> Result<(), StoreError> {
         let name = name.to_owned();
-        self.run_call((WRITE_TIMEOUT, chunks), move |root, worker| {
+        self.run_call((WRITE_TIMEOUT, NO_DEADLINE, chunks), move |root, worker| {
             create_file(root, &name, size, worker)
                 .map_err(|error| StoreError::Refused(format!("{name}: {error}")))
         })
+        .map(require_completion)
     }
 }
 

@@ -107,6 +107,19 @@ fn read_that_outlasts_the_timeout_succeeds_while_bytes_arrive() {
 }
 
 #[test]
+fn read_with_a_deadline_ends_although_bytes_arrive() {
+    let bucket = serve_bucket(|_, stream| {
+        stream.set_nodelay(true).unwrap();
+        write!(stream, "HTTP/1.1 206 -\r\nContent-Range: bytes 0-9998/9999\r\n\r\n").unwrap();
+        while stream.write_all(b"x").is_ok() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    let result = bucket.read_object_within(NAME, 0..9999, Duration::from_millis(100));
+    assert!(result.unwrap().is_none());
+}
+
+#[test]
 fn error_code_tells_a_missing_object_from_a_failed_store() {
     let read = |status, code| {
         let bucket = serve_bucket(move |_, stream| send_error(stream, status, code));
