@@ -295,13 +295,7 @@ impl World {
             Ok(RecoveryOutcome { record, .. }) => {
                 tracing::info!(%region, "{}", record.format_reason());
                 self.coverage.count_if(!record.start.may_lack_commits, Counter::LosslessRecovery);
-                // While timers are late by minutes, no election ends within that wait.
-                let (slack_us, end_us) =
-                    (self.scenario.get_slack_range(), self.now_us + ELECTION_WAIT_US);
-                recovery.next_attempt_us = match slack_us.contains(&end_us) {
-                    true => slack_us.end + ELECTION_WAIT_US,
-                    false => end_us,
-                };
+                recovery.next_attempt_us = self.now_us + ELECTION_WAIT_US;
             }
             Err(cause) => {
                 tracing::info!(%region, cause, "a recovery was refused");

@@ -4,13 +4,13 @@
 //! so it neither sends nor receives a later message. The operator is careless: it downgrades machines
 //! again, and asks for the activation at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_consensus::Entry;
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, Block, Command, Control, Head, ProtocolVersion, RegionId, Request,
+    AdminAction, Block, Command, Control, Head, ProtocolVersion, RegionId, Request, TransferId,
 };
 
 use crate::check::{Verdict, require};
@@ -63,6 +63,12 @@ pub(crate) struct UpgradeState {
     is_finished: bool,
     /// The height of each region's first committed activation.
     activation_heights: BTreeMap<RegionId, u64>,
+    /// When the operator created each activation.
+    request_times_us: BTreeMap<TransferId, u64>,
+    /// When each region's channel to region 0 last ceased to be stopped, or `u64::MAX` while it is.
+    stop_end_times_us: BTreeMap<RegionId, u64>,
+    /// The regions that have stored an activation without the support of region 0.
+    exempt_regions: BTreeSet<RegionId>,
 }
 
 #[derive(Default)]
@@ -164,6 +170,7 @@ impl World {
         let initial_version = self.scenario.initial_version;
         let is_new =
             |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > initial_version;
+        self.update_stop_end_time(address.region);
         match effect {
             _ if self.scenario.upgrade_plan == UpgradePlan::None => {}
             Effect::Log(batch) if batch.entries.iter().any(|entry| is_new(&entry)) => {
@@ -172,14 +179,11 @@ impl World {
                     Stability,
                     "replica {address} stores an entry that its release cannot decode"
                 );
-                // An activation does not ask across a channel that an alarm has stopped.
-                let is_exempt = |accused| [RegionId(0), address.region].contains(&accused);
-                require!(
-                    self.scenario.upgrade_plan == UpgradePlan::Complete
-                        || self.checker.list_accused_regions().any(is_exempt),
-                    Stability,
-                    "replica {address} stores a version that region 0 does not support"
-                );
+                if self.scenario.upgrade_plan == UpgradePlan::Partial {
+                    for entry in batch.entries.iter().filter(is_new) {
+                        self.check_partial_upgrade(address, entry)?;
+                    }
+                }
                 let key = (address.region, address.replica);
                 self.upgrade.upgraded.entry(key).or_default().has_new_entry = true;
             }
@@ -190,6 +194,46 @@ impl World {
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    fn update_stop_end_time(&mut self, region: RegionId) {
+        if self.checker.have_stopped(&[region], RegionId(0)) || self.checker.is_rolled_back(region)
+        {
+            self.upgrade.stop_end_times_us.insert(region, u64::MAX);
+        } else if let Some(end_us) = self.upgrade.stop_end_times_us.get_mut(&region) {
+            *end_us = self.now_us.min(*end_us);
+        }
+    }
+
+    /// Checks an `entry` in a version that region 0 lacks. An activation does not ask across a channel
+    /// that an alarm has stopped, so the channel must have been stopped while its request was pending.
+    fn check_partial_upgrade(&mut self, address: Address, entry: &Entry) -> Verdict {
+        let UpgradeState { request_times_us, stop_end_times_us, exempt_regions, .. } =
+            &mut self.upgrade;
+        let region = address.region;
+        if exempt_regions.contains(&region) {
+            return Ok(());
+        }
+        let block = Block::decode(&entry.payload).expect("the checker has decoded the entry");
+        let request_time_us = block.requests.iter().find_map(|request| match request {
+            Request::Administer(request) => request_times_us.get(&request.id),
+            _ => None,
+        });
+        let is_exempt = match (request_time_us, stop_end_times_us.get(&region)) {
+            (Some(request_time_us), end_us) => end_us.is_some_and(|it| request_time_us <= it),
+            // The entry records the heads or the holds of a region that has activated the version.
+            (None, _) => {
+                let is_relevant = |accused| [RegionId(0), region].contains(&accused);
+                !exempt_regions.is_empty() && self.checker.list_accused_regions().any(is_relevant)
+            }
+        };
+        require!(
+            is_exempt,
+            Stability,
+            "replica {address} stores a version that region 0 does not support"
+        );
+        exempt_regions.extend(request_time_us.map(|_| region));
         Ok(())
     }
 
@@ -262,6 +306,12 @@ impl World {
     }
 
     pub fn create_activation(&mut self) -> Operation {
-        self.create_command(AdminAction::ActivateProtocolVersion(NEW_VERSION))
+        let operation = self.create_command(AdminAction::ActivateProtocolVersion(NEW_VERSION));
+        if let Operation::Submit(requests, _) = &operation
+            && let [Request::Administer(request)] = &requests[..]
+        {
+            self.upgrade.request_times_us.insert(request.id, self.now_us);
+        }
+        operation
     }
 }

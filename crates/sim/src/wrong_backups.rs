@@ -25,13 +25,12 @@ use crate::coverage::Counter;
 use crate::world::{START_UNIX_MS, World};
 
 /// The causes for which the manual refuses a prefix of the lost chain.
-const PREFIX_REFUSALS: [&str; 6] = [
+const PREFIX_REFUSALS: [&str; 5] = [
     "disagree on a final head",
     "ends within the rebuild blocks",
     "which loses its blocks above",
     "only at protocol version 5",
     "has ended holds after an alarm",
-    "disagree on the outcome of its hold",
 ];
 
 /// The product's state after the last block of a log.
@@ -176,11 +175,23 @@ impl World {
             LogKind::DeposedLeader => self.coverage.count(Counter::DeposedLeaderRefused),
             LogKind::RetiredEpoch => self.coverage.count(Counter::RetiredEpochRefused),
             LogKind::Prefix if PREFIX_REFUSALS.iter().any(|it| cause.contains(it)) => {}
+            LogKind::Prefix if self.is_refusal_after_verdict(region, &cause) => {}
             LogKind::Prefix => {
                 fail!(Liveness, "region {region} cannot be rebuilt from height {height}: {cause}")
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `cause` names the outcome of a hold to `region` that a modelled verdict has
+    /// ended. No other outcome can differ from the decision in a prefix of the lost chain.
+    fn is_refusal_after_verdict(&self, region: RegionId, cause: &str) -> bool {
+        self.genesis.region_ids().any(|peer| {
+            let prefix = format!("region {peer} disagree on the outcome of its hold ");
+            let sequence =
+                cause.split_once(&prefix).and_then(|it| it.1.split_once(';')?.0.parse().ok());
+            sequence.is_some_and(|it| self.checker.is_ended_by_verdict(peer, region, it))
+        })
     }
 }
 

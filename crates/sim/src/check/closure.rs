@@ -157,6 +157,19 @@ impl Checker {
         self.rolled_back_epochs.iter().map(|it| it.0).chain(self.declared_regions.iter().copied())
     }
 
+    /// Returns whether `source` has a verdict on its channel to `destination`, and has ended the
+    /// hold `sequence` without the destination's outcome.
+    pub fn is_ended_by_verdict(
+        &self,
+        source: RegionId,
+        destination: RegionId,
+        sequence: usize,
+    ) -> bool {
+        let channel = &self.channels[source.index()][destination.index()];
+        channel.verdict.is_some()
+            && channel.holds.get(sequence).is_some_and(|hold| hold.final_outcome.is_some())
+    }
+
     pub(super) fn record_verdict(
         &mut self,
         region: RegionId,
