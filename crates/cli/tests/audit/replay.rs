@@ -971,6 +971,26 @@ fn lowered_start_height_does_not_hide_a_rollback() {
     run.expect_findings(&["fra"], "rollback", "its chain ends before");
 }
 
+/// `fra` signs its last statement before round 5, and the other regions sign theirs after round 8.
+#[test]
+fn honest_export_reports_the_height_of_a_head_that_was_recorded_after_its_start() {
+    let (mut chains, earlier_chains) = (execute_rounds(8), execute_rounds(4));
+    let height = chains[FRA.index()].head.as_ref().unwrap().head.height();
+    chains[FRA.index()] = earlier_chains[FRA.index()].clone();
+    let servers = Servers::start(chains);
+    for chain in earlier_chains {
+        let (region, initial_chain) = (chain.region, Some((chain, Default::default())));
+        servers.edit_region(region, |served| served.initial_chain = initial_chain.clone());
+    }
+    servers.run_audit(EXPORT).expect_success();
+    let report = servers.run_audit(REPLAY).expect_success();
+    let heights = ["sg", "fra", "va"].map(|it| &report["regions"][it]["unverified_head_height"]);
+    assert_eq!(heights, [&Value::Null, &json!(height), &Value::Null]);
+    let run = servers.run_audit_as_text(REPLAY);
+    let expected = format!("not verified: whether fra still has its head at height {height}");
+    assert!(run.stdout.contains(&expected), "{run:?}");
+}
+
 /// Without its start statements, the export equals an honest one that read `fra` first.
 #[test]
 fn heads_above_the_export_of_their_region_are_reported_as_not_verified() {

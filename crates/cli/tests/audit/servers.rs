@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -44,6 +44,8 @@ pub struct Served {
     pub max_page_start: u64,
     /// Replaces the nonce of each statement.
     pub fixed_nonce: Option<Hash>,
+    /// An earlier state of `chain`, which only the statements with the region's first nonce cover.
+    pub initial_chain: Option<(Chain, Arc<OnceLock<Hash>>)>,
     /// Whether the replica answers the reads of settings and checkpoints, as a readmission requires.
     pub serves_readmission: bool,
 }
@@ -59,6 +61,7 @@ impl Served {
             max_proof_length,
             max_page_start,
             fixed_nonce: None,
+            initial_chain: None,
             serves_readmission: false,
         }
     }
@@ -353,8 +356,14 @@ impl Backend for ChainBackend {
     }
 
     async fn sign_statement(&self, nonce: Hash) -> Answer<SignedTreeHead> {
-        let Served { ref chain, has_quorum: true, fixed_nonce, .. } = *self.lock_served() else {
+        let Served { ref chain, ref initial_chain, has_quorum: true, fixed_nonce, .. } =
+            *self.lock_served()
+        else {
             return refuse_request();
+        };
+        let chain = match initial_chain {
+            Some((initial, first_nonce)) if *first_nonce.get_or_init(|| nonce) == nonce => initial,
+            _ => chain,
         };
         let statement = TreeHeadClaim {
             region: chain.region,
