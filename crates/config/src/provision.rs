@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use zledger_types::{BankId, Genesis, GenesisError, Principal, PublicKey, Region, SigningKey};
+use zledger_types::{
+    BankId, Genesis, GenesisError, Principal, ProtocolVersion, PublicKey, Region, SigningKey,
+};
 
 use crate::authority::{CertificateAuthority, Subject};
 use crate::cluster_file::{ClusterFile, RegionEntry};
@@ -68,6 +70,12 @@ impl NewLedger {
             replica_keys: keys.iter().map(get_public_key).collect(),
         });
         Ok(Self { genesis: Genesis::new(members.collect())?, regions, keys })
+    }
+
+    /// Makes the ledger start at `version` instead of the latest protocol version.
+    pub fn with_protocol_version(self, version: ProtocolVersion) -> Result<Self, GenesisError> {
+        let genesis = Genesis::with_protocol_version(self.genesis.regions().to_vec(), version)?;
+        Ok(Self { genesis, ..self })
     }
 
     /// Writes every key and certificate under `root`, and then the trust root. Client credentials

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use zledger_types::LinkSettings;
+use zledger_types::{LinkSettings, ProtocolVersion};
 
 use crate::relay::LinkConditions;
 
@@ -21,6 +21,8 @@ pub struct ClusterOptions {
     pub environment: Vec<(OsString, OsString)>,
     /// The regions, replicas and banks. It must equal that of a resumed cluster.
     pub topology: Topology,
+    /// The protocol version in the trust root of a new cluster.
+    pub protocol_version: ProtocolVersion,
     /// The links whose conditions differ from [`get_default_link_conditions`].
     pub links: Vec<LinkOptions>,
     /// The first of 20 consecutive ports for each region. `None` takes the ports of the previous
@@ -63,6 +65,7 @@ impl ClusterOptions {
             binary: binary.into(),
             environment: Vec::new(),
             topology,
+            protocol_version: ProtocolVersion::LATEST,
             links: Vec::new(),
             base_port: None,
             peer_proxies: false,

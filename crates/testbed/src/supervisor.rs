@@ -126,7 +126,10 @@ impl Supervisor {
         let new_ledger = match directory::load_topology(root)? {
             Some(stored) if stored == *topology => None,
             Some(stored) => bail!("the cluster in {} has {stored}, not {topology}", root.display()),
-            None => Some(provision::generate_ledger(topology)?),
+            None => Some(
+                provision::generate_ledger(topology)?
+                    .with_protocol_version(options.protocol_version)?,
+            ),
         };
         let ports = match options.base_port {
             Some(base_port) => PortRange::claim(base_port, topology)?,

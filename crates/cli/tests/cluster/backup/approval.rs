@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use zledger_client::api::{AdminAction, AdminRequest, ReadmissionRequest, Uuid};
 use zledger_testbed::ReplicaName;
+use zledger_types::ProtocolVersion;
 
 use super::drill::{
     APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region,
@@ -132,6 +133,30 @@ async fn plan_refuses_each_missing_or_outdated_input() {
     cluster.run_json(&readmit).await;
     restore_region(&cluster).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn backup_without_the_last_member_set_is_refused_before_the_approval_at_version_4() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 1, |options| {
+        options.protocol_version = ProtocolVersion::V4
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    back_up(&cluster).await;
+    cluster.run_json("admin rotate-key sg").await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+
+    assert_refusal(&cluster, REQUEST, "the backup lacks member set 1").await;
+    assert!(!cluster.get_directory().join("backup/readmission-request.json").exists());
+    let readmissions = cluster.run_json("admin readmissions --region fra").await;
+    assert_eq!(readmissions["fra"]["records"], json!([]));
+
+    write_unchecked_request(&cluster).await;
+    cluster.run_json(APPROVE).await;
+    let readmit = format!("{READMIT} --indeterminate deliver --justification test");
+    assert_refusal(&cluster, &readmit, "the backup lacks member set 1").await;
 }
 
 /// Loses `sg` with one transfer of 10, whose reply is in `reply.json`, and approves its request.
