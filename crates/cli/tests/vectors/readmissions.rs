@@ -10,6 +10,7 @@ use zledger_types::*;
 use crate::cancellations::label_groups;
 use crate::faults::describe_evidence;
 use crate::ledger::*;
+use crate::proofs::describe_proof;
 use crate::values::describe_value;
 
 const OPERATOR: CredentialId = CredentialId([1; 32]);
@@ -61,7 +62,71 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
     ] {
         values.push(describe_value(name, &Event::Control(Cow::Owned(control))));
     }
-    label_groups([("values.json", values), ("evidence.json", alarms.into())])
+    label_groups([
+        ("values.json", values),
+        ("evidence.json", alarms.into()),
+        ("transfer-proofs.json", list_verdict_proofs()),
+    ])
+}
+
+/// `fra` credits hold 0 and refuses hold 1. `sg` learns of neither, and its verdict refunds hold
+/// `refunded_sequence` and releases the other. Their amounts are equal, so the checkpoint reconciles.
+fn create_verdict_history(refunded_sequence: u32) -> History {
+    let mut history = History::create_empty();
+    let create_command = |number, action| {
+        let request = AdminRequest { id: TransferId([number; 16]), operator: OPERATOR, action };
+        Request::Administer(request.into())
+    };
+    let activation =
+        create_command(0xb1, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+    let payee = create_account(FRA, 17, 1);
+    let opening = Request::OpenAccount(payee, "EUR".parse().unwrap());
+    history.execute_block(FRA, vec![opening, activation.clone()], vec![]);
+    history.execute_block(SG, [list_setup_requests(), vec![activation]].concat(), vec![]);
+    let transfers = [(1, payee), (2, create_account(FRA, 300, 404))]
+        .map(|(number, payee)| create_transfer(number, payee, 100));
+    let exceptions = vec![transfers[1 - refunded_sequence as usize].get_key()];
+    let head = history.execute_block(SG, transfers.map(Request::Transfer).into(), vec![]);
+
+    let holds = HoldBatch::decode(history.get_channel_batch(SG, Stream::Holds)).unwrap();
+    let record = Command::Control(Control::RecordHeads { head, dependencies: vec![] });
+    let destination =
+        history.execute_block(FRA, vec![], vec![record, Command::DeliverHolds(SG, holds)]);
+
+    let alarm = Alarm { region: FRA, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    history.execute_block(SG, vec![], vec![Command::Control(Control::RaiseAlarm(alarm.into()))]);
+    let verdict = AdminAction::DecideHolds(ChannelVerdict {
+        destination: FRA,
+        ending: HoldEnding::Refund,
+        exceptions,
+        justification: "case 7".into(),
+    });
+    history.execute_block(SG, vec![create_command(0xb2, verdict)], vec![]);
+    let source = history.execute_block(SG, vec![], vec![Command::ApplyVerdict(FRA, 2)]);
+    history.add_checkpoint(vec![Some(source), Some(destination)]);
+    history
+}
+
+fn list_verdict_proofs() -> Vec<Value> {
+    let cases = [
+        ("verdict's refund after a credit", 0, "credit", None),
+        ("verdict's refund after another refusal", 1, "refusal", Some("refunded")),
+    ];
+    let describe_case = |(name, sequence, kind, status): (&str, u32, &str, _)| {
+        let history = create_verdict_history(sequence);
+        let [hold, decision, refund] =
+            [(SG, 2, sequence), (FRA, 2, sequence + 1), (SG, 5, sequence + 1)];
+        let event = history.get_event(refund);
+        assert!(matches!(event, Event::Refund { reason: Reason::ChannelStopped, .. }), "{event:?}");
+        let with_event = history.create_proof(1, &[hold, decision, refund]);
+        let with_parcel = history.create_outcome_proof((1, 1), &[hold, refund]);
+        [
+            (name.to_owned(), with_event, format!("hold {kind} refund")),
+            (format!("{name} in a parcel"), with_parcel, format!("hold {kind}@fra refund")),
+        ]
+        .map(|(name, proof, kinds)| describe_proof(&history, &name, &proof, &kinds, status))
+    };
+    cases.into_iter().flat_map(describe_case).collect()
 }
 
 fn list_events(history: &History, request: ReadmissionRequest, shortfall: Shortfall) -> Vec<Value> {
