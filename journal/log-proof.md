@@ -39,6 +39,17 @@ its rebuild with the request in its directory. `region recover` is the last step
 | A rewritten source of a backup | Execute the blocks while following | Rejected. It needs a replica's memory |
 | | **Compare the replica's tree of headers** | Chosen. It needs no new format |
 
+## Cost: a readmission can leave out blocks that a disk holds
+
+The exception to P1 in `docs/guarantees.md` starts after the request's base height. In 0.4.0 it started after the backup. The two differ if the backup was
+extended with `--from-disk`, and a peer has seen a head above its end. The base is then the last block that the disk knew to be committed.
+
+A follower learns of a commit late, so the blocks above that one may have been acknowledged. Their writes are lost unless another region has applied them,
+although the backup has them, and the banks must resend from the base. No measurement says how many blocks that is.
+
+The gain is that a deposed leader's blocks no longer replace committed ones, which had paid a transfer twice ([bug 312](bugs/bug-312-uncommitted-block-in-readmission.md)).
+The disk cannot tell the two kinds apart, and a peer's head above its end has no root for its heights.
+
 ## Limits
 
 - If no peer has seen a later head, a deposed leader's last block cannot be told from an acknowledged one, and is kept.
