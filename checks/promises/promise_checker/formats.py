@@ -32,6 +32,7 @@ REASON_VERSIONS = {
     "bank_suspended": 4,
     "exceeds_original": 4,
     "approval_required": 4,
+    "region_restored": 5,
 }
 REASONS = (
     "insufficient_funds",

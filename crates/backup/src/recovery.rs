@@ -20,9 +20,7 @@ use zledger_replica::epoch::{
 };
 use zledger_replica::log_proof::EpochEvidence;
 use zledger_types::encoding::Format;
-use zledger_types::{
-    AdminAction, Genesis, MemberSet, ReadmissionRequest, Reason, RegionId, Request,
-};
+use zledger_types::{AdminAction, Genesis, MemberSet, ReadmissionRequest, RegionId, Request};
 
 use crate::check::PeerRecords;
 use crate::hold_lists::ListedRefund;
@@ -129,7 +127,7 @@ impl ApiTransport<'_> {
                 refunds.extend(
                     page.holds
                         .iter()
-                        .map(|hold| ListedRefund::new(self.genesis, hold, Reason::Cancelled)),
+                        .map(|hold| ListedRefund::new(self.genesis, hold, page.reason)),
                 );
                 next_index = page.next_index;
             }

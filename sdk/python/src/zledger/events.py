@@ -40,6 +40,7 @@ REASON_VERSIONS = {
     "bank_suspended": 4,
     "exceeds_original": 4,
     "approval_required": 4,
+    "region_restored": 5,
 }
 REASONS = tuple(REASON_VERSIONS)
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")

@@ -128,7 +128,7 @@ async fn send_batch(
     let reply = cluster.get_client("bank-1").send_transfers(transfers, ReceiptMode::Shared).await;
     for result in reply.unwrap().results {
         let outcome = result.into_result().unwrap();
-        let expected = cancelled_ids.contains(&outcome.id).then_some(Reason::Cancelled);
+        let expected = cancelled_ids.contains(&outcome.id).then_some(Reason::RegionRestored);
         assert_eq!(outcome.reason, expected, "{outcome:?}");
     }
 }
@@ -326,7 +326,7 @@ async fn region_that_is_lost_in_an_outage_lists_the_backlog_that_it_refunds() {
     lose_disks(&cluster).await;
     cluster.controller.heal(None, false).await.unwrap();
     plan_rebuild(&cluster, "deliver").await;
-    let expected = BTreeMap::from_iter(backlog.iter().map(|it| (it.id, Reason::Cancelled)));
+    let expected = BTreeMap::from_iter(backlog.iter().map(|it| (it.id, Reason::RegionRestored)));
     assert_eq!(read_refunds(&cluster), expected);
     // A repetition executes the stored plan.
     let report =
@@ -348,9 +348,7 @@ async fn region_that_is_lost_in_an_outage_lists_the_backlog_that_it_refunds() {
     audit_ledger(&cluster).await;
 }
 
-/// A known issue: only the operator's list tells such a refund from the bank's own cancellation.
 #[tokio::test]
-#[should_panic(expected = "the refund has the reason of a bank's cancellation")]
 async fn refund_of_a_readmission_has_its_own_reason() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     cluster.open_account("sg:1:1", BALANCE).await;
@@ -370,6 +368,7 @@ async fn refund_of_a_readmission_has_its_own_reason() {
         Some(Reason::Cancelled),
         "the refund has the reason of a bank's cancellation"
     );
+    assert_eq!(reason, Some(Reason::RegionRestored));
 }
 
 async fn wait_until_autonomous(cluster: &TestCluster, peer: &str) {
@@ -431,7 +430,7 @@ async fn readmit_with_shortfall(cluster: &TestCluster) {
 
     lose_disks(cluster).await;
     readmit_region(cluster, "refund").await;
-    let refund = (OutcomeStatus::Refunded, Some(Reason::Cancelled));
+    let refund = (OutcomeStatus::Refunded, Some(Reason::RegionRestored));
     assert_eq!(cluster.wait_until_final(&undecided).await, refund);
     assert_eq!(cluster.send_transfer(&payment).await.reason, None);
     let totals = reconcile(cluster).await;
