@@ -319,7 +319,8 @@ def _compute_shared_leaf(proof: BatchProof, run: Sequence[DecodedEvent], index: 
         *(encode_integer(it) + encode_integer(REASONS.index(name)) for it, name in proof.refusals),
         proof.record_hash,
     ]
-    return hash_value(DECISION_BATCH_TAG, b"".join(fields), 4)
+    version = max([4, *(REASON_VERSIONS.get(name, VERSION) for _, name in proof.refusals)])
+    return hash_value(DECISION_BATCH_TAG, b"".join(fields), version)
 
 
 # A run indexes its record several times, and decoding is most of that work.

@@ -90,10 +90,10 @@ impl Format for Event<'_> {
                 request.get_version().max(reason.get_version())
             }
             Self::Request { request, .. } => request.get_version(),
-            Self::Decision { batch_proof: Some(_), refusal, .. } => refusal
-                .map_or(ProtocolVersion::V4, |reason| {
-                    reason.get_version().max(ProtocolVersion::V4)
-                }),
+            Self::Decision { batch_proof: Some(proof), refusal, .. } => {
+                let version = crate::decision_batch::find_batch_version(&proof.refusals);
+                refusal.map_or(version, |reason| reason.get_version().max(version))
+            }
             Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
             Self::Decision { transfer, refusal: Some(reason), .. }
             | Self::Refund { transfer, reason, .. } => {
