@@ -347,8 +347,9 @@ async fn recovery_lists_exactly_the_holds_that_it_refunds() {
     // A bank that repeats a lost cancellation gets the refund's receipt.
     let outcome = cancel(&cluster, backlog[0].id).await.unwrap();
     assert_outcome(&outcome, Refunded, Some(Reason::RegionRestored));
-    cluster.check_invariants().await;
+    cluster.run_json("reconcile --require-final --timeout 80").await;
     assert_eq!(replay_export(&cluster, "history").await, json!([301, 1, 300, 0]));
+    cluster.check_invariants().await;
 }
 
 async fn start_cluster(replica_count: u8, balance: u64) -> TestCluster {
