@@ -2,7 +2,7 @@
 
 A [readmission](bugs/bug-323-unlisted-refunds-of-readmission.md) and a [restore](lost-knowledge.md#holds-that-may-have-been-cancelled) refund the holds that the lost blocks may have cancelled.
 They used the reason `cancelled`, on which a bank's software closes a payment for good. From protocol version 5 the reason is `region_restored`, and the ISO 20022 code is
-`ED05` (settlement failed). A readmission's verdict `refund` has it too.
+`ED05` (settlement failed).
 
 The reason travels to the destination in the channel batch's mask, which had one bit set for each of two reasons.
 
@@ -22,6 +22,9 @@ can precede an activation whose refunds the destination has seen.
 The mask's unit test required that no hold has both bits; it now requires that of an encoding of version 4.
 
 **Cost.** Verifiers and SDKs of 0.4.0 cannot decode these events. A hold that its bank did cancel in a lost block also gets the new reason, since nothing shows that cancellation.
+
+**Open.** A readmission's verdict `refund`, which ends holds of *other* regions, still gives `cancelled`. With the new reason, seed 381 of the closure group failed: the source had not
+activated version 5, and recorded outcomes of that version. The rebuild needs the source's active version in its evidence first.
 
 **Limit.** A backup from before the activation still refunds as `cancelled`, and only the operator's list tells those refunds apart.
 The auditor requires version 5 or a rebuild for the reason, but not that a recovery preceded it. It cannot check a bank's request for `cancelled` either.

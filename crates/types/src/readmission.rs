@@ -109,7 +109,7 @@ impl LostWrite {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldVerdict {
-    /// Each is refused with [the reason of a restore](crate::Reason::select_for_restore).
+    /// Each is refused with [`Reason::Cancelled`](crate::Reason::Cancelled).
     Refund,
     /// Each is credited or refused by the ordinary rules.
     Deliver,

@@ -96,7 +96,7 @@ def test_feed_statuses_and_proofs_of_a_readmitted_region(
         list(bank.iterate_events("sg", lost_cursor))
     events = list(bank.iterate_events("sg", kept_cursor))
     assert {payment.id, original.id, return_id} <= {event.id for event in events}
-    assert list(peer.iterate_events("fra"))[-1].reason == "region_restored"
+    assert list(peer.iterate_events("fra"))[-1].reason == "cancelled"
     link = bank.get_transfer("sg", return_id).return_of
     assert link is not None
     assert link.original_id == original.id

@@ -128,8 +128,6 @@ pub(super) fn decide_unapplied_holds(
     options: &RebuildOptions,
 ) -> io::Result<()> {
     let (source, sequences) = (evidence.peer, evidence.get_unapplied_sequences());
-    let refund_reason =
-        Reason::select_for_restore(builder.ledger.administration().protocol_version);
     let holds = evidence.list_sent_holds(sequences.clone());
     let holds = Vec::from_iter(holds.map(|sent| (credits.has_outcome(&sent.0), sent)));
     for run in holds.chunk_by(|first, second| first.0 == second.0) {
@@ -142,7 +140,7 @@ pub(super) fn decide_unapplied_holds(
         for &(_, &(ref hold, time_ms)) in run {
             let cancellation = evidence.find_cancellation(hold.sequence);
             let known = credits.find_outcome(hold).or(cancellation.map(Some));
-            let refund = (verdict == Some(HoldVerdict::Refund)).then_some(Some(refund_reason));
+            let refund = (verdict == Some(HoldVerdict::Refund)).then_some(Some(Reason::Cancelled));
             let outcome = receipts.find_outcome(hold, known)?.or(refund);
             let (is_dictated, refusal) = (outcome.is_some(), outcome.flatten());
             deliveries.push(Delivery { hold, time_ms, is_dictated, refusal });

@@ -430,7 +430,7 @@ async fn readmit_with_shortfall(cluster: &TestCluster) {
 
     lose_disks(cluster).await;
     readmit_region(cluster, "refund").await;
-    let refund = (OutcomeStatus::Refunded, Some(Reason::RegionRestored));
+    let refund = (OutcomeStatus::Refunded, Some(Reason::Cancelled));
     assert_eq!(cluster.wait_until_final(&undecided).await, refund);
     assert_eq!(cluster.send_transfer(&payment).await.reason, None);
     let totals = reconcile(cluster).await;

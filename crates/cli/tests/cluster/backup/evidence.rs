@@ -124,7 +124,7 @@ async fn receipts_of_a_credit_or_of_its_return_override_the_verdict() {
         cluster.run_json(&format!("{readmit} --indeterminate refund --justification test")).await;
     assert_eq!(report["unused_receipt_count"], 3);
     restore_region(&cluster).await;
-    for (hold, reason) in holds.iter().zip([None, None, Some(Reason::RegionRestored)]) {
+    for (hold, reason) in holds.iter().zip([None, None, Some(Reason::Cancelled)]) {
         assert_eq!(cluster.wait_until_final(hold).await.1, reason);
     }
     assert_eq!(settle_return(&cluster, holds[0].id, "A", 100).await, None);
