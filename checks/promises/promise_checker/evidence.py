@@ -199,10 +199,14 @@ def _verify_refund(proof: Proof) -> None:
     if proof.outcome:
         decisions.append(proof.outcome.refusals.get(sequence))
     is_counted = sequence < outgoing.resolved_count
-    if refund.reason == "channel_stopped":
+    if refund.reason == "channel_stopped" and decisions:
+        # A verdict refunds with this reason, whatever that of the unknown refusal was.
+        if None in decisions or not (is_stopped or destination in checkpoint.heads[source].epochs):
+            raise EvidenceError(f"{refund} follows {decisions}, expected a refusal and an alarm")
+    elif refund.reason == "channel_stopped":
         # A source with an alarm about itself may have used the sequence number twice.
         is_decided = sequence < _get_channel(checkpoint, destination, source).decided_count
-        if not is_stopped or decisions or (is_decided and not is_source_stopped):
+        if not is_stopped or (is_decided and not is_source_stopped):
             raise EvidenceError(f"{refund} is not of an undecided hold on a stopped channel")
     elif decisions != [refund.reason] and (decisions or not is_counted):
         raise EvidenceError(f"{refund} follows the decisions {decisions}, expected its refusal")
@@ -252,7 +256,9 @@ def _verify_outcome(proof: Proof, root: bytes) -> None:
     verify_range([earlier.hash], earlier.number - 1, path, proof.checkpoint.number, root)
     tree = _get_channel(earlier, destination, source).outcomes
     verify_range([outcome.hash], outcome.parcel_index, outcome.path, *tree)
-    reasons = {outcome.refusals.get(first.sequence), *(event.reason for event in later)}
+    # `_verify_refund` compares a refund's reason with the parcel.
+    reasons = {event.reason for event in later if event.kind != "refund"}
+    reasons.add(outcome.refusals.get(first.sequence))
     if first.kind != "hold" or first.sequence not in outcome.sequences or len(reasons) > 1:
         raise EvidenceError(f"the parcel {outcome} does not belong to {first} and {later}")
 

@@ -202,6 +202,7 @@ class Head(NamedTuple):
     hash: bytes
     signatures: list[Signature]
     is_concealed: bool  # It has no totals, no flows and no cancelled amount.
+    epochs: dict[str, int]  # The last epoch of each readmitted region.
 
 
 class Checkpoint(NamedTuple):
@@ -689,20 +690,25 @@ class _Reader:
     def read_tally(self) -> tuple[int, int]:
         return self.read_integer(), self.read_integer()
 
-    def skip_readmission_summary(self) -> None:
+    def read_epochs(self) -> dict[str, int]:
+        """Read a summary of readmissions, and return the last epoch of each region in it."""
         self.record_version(4)
+        epochs = {}
         for _ in range(self.read_integer()):
-            _region, _epoch = self.read_region(), self.read_integer()
+            region = self.read_region()
+            epochs[region] = self.read_integer()
             _base, _start_height = self.read_tree_head(), self.read_integer()
         self.read_sums(lambda: self.read_by_currency(("shortfall",), self.read_tally))
         self.read_list(lambda: (self.read_region(), self.read_integer()))
+        return epochs
 
     def read_head(self) -> Head:
         start, self.sum_ranges, self.markers = self.offset, [], []
         region, blocks = self.read_region(), self.read_tree_head()
         _time_ms = self.read_integer()
+        epochs = {}
         if self.read_integer() == READMISSION_MARKER:
-            self.skip_readmission_summary()
+            epochs = self.read_epochs()
             _accounts_height = self.read_integer()
         totals = self.read_sums(lambda: self.read_by_currency(TOTAL_NAMES, self.read_integer))
         channels = dict(zip(self.regions, self.read_list(self.read_channel), strict=True))
@@ -716,7 +722,9 @@ class _Reader:
             elif any(self.data[first:end] != b"\0" for first, end in self.sum_ranges):
                 raise EvidenceError(f"the concealed head {blocks.size} of {region} has a sum")
         leaf, signatures = self.hash_since(start, HEAD_TAG), self.read_list(self.read_signature)
-        return Head(region, blocks, totals, channels, checkpoints, leaf, signatures, is_concealed)
+        return Head(
+            region, blocks, totals, channels, checkpoints, leaf, signatures, is_concealed, epochs
+        )
 
     def read_member(self) -> tuple[int, bytes, bool]:
         replica, key, is_voter = self.read_byte(), self.read_bytes(32), self.read_bool()

@@ -436,6 +436,19 @@ class EvidenceTest(RecordTest):
         decided = build_proof(reason, decided_count=sequence + 1)
         verify_proof(build_proof(), root, [])
         verify_proof(decided._replace(outcome=refused.outcome), root, [])
+        by_verdict = build_proof(decided_count=sequence + 1)._replace(outcome=refused.outcome)
+        verify_proof(by_verdict, root, [])
+        without_alarm = build_proof(
+            is_stopped=False, resolved_count=sequence + 1, decided_count=sequence + 1
+        )._replace(outcome=refused.outcome)
+        heads = without_alarm.checkpoint.heads
+        heads = heads | {source: heads[source]._replace(epochs={destination: 1})}
+        readmitted = without_alarm.checkpoint._replace(heads=heads)
+        verify_proof(without_alarm._replace(checkpoint=readmitted), root, [])
+        other_reason = build_proof("other", decided_count=sequence + 1)
+        for proof in (without_alarm, other_reason._replace(outcome=refused.outcome)):
+            with self.assertRaisesRegex(EvidenceError, "follows"):
+                verify_proof(proof, root, [])
         for index, proof in enumerate(
             (
                 build_proof(reason),

@@ -68,7 +68,13 @@ class VectorTest(unittest.TestCase):
                 trust_root.verify_receipt(decode_receipt(vector["receipt"], REGIONS))
 
     def test_proofs_with_shared_leaves(self) -> None:
-        for vector in load_vectors("batches.json", "file", "transfer-proofs.json"):
+        self.check_proofs("batches.json")
+
+    def test_proofs_with_a_refund_by_a_verdict(self) -> None:
+        self.check_proofs("readmissions.json")
+
+    def check_proofs(self, file_name: str) -> None:
+        for vector in load_vectors(file_name, "file", "transfer-proofs.json"):
             verdict = nullcontext() if vector["valid"] else self.assertRaises(EvidenceError)
             with self.subTest(vector["name"]), verdict:
                 proof = decode_proof(vector["document"]["proof"], REGIONS)
