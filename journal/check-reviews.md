@@ -140,18 +140,18 @@ A model read the code of 5a5cf326..23c004cf, and ran no test and no mutation. 19
 | `unflagged_resend_in_another_region_is_not_paid_before_version_4` is no expected failure | **The trigger was removed.** Its set starts with the link cut, and the test now repairs the link first. With the link cut, both regions still pay, and no expected failure shows that |
 | `unflagged_copies_in_two_regions_are_paid_once_under_the_scope_any` is no expected failure | **Weaker.** Its copies were concurrent, and are now sequential. `connected_regions_pay_one_unflagged_uetr_once` has the race at version 5. Before that version, or under different ids, both regions still pay, and no test shows it |
 | `docs/known-issues.md` is unchanged | **Incomplete at this commit.** It names those two tests as expected failures. It has no row for six new ones: the reason of a readmission's refund, the age of a cancelled hold, a flagged payment in an outage, the UETR of a return, an omitted cancellation and `original_time`. Nor has the only peer with slow clocks |
-| d7ea28f8: the simulated operator repeats no successful recovery until the late timers end | **It avoids a failure whose cause no journal entry records** (seeds 4000136 and 41001119). The wait is plausible, but it can last for the whole outage. The restart after a limit on seals, from 6b2da293, is gone again |
-| A run may store a version that region 0 lacks, if that region or the storing one has had an alarm | **Broader than needed.** The manual of 0.4.0 already exempts a stopped region. The check also exempts the rest of the run after its readmission. The check that the replica can decode its entries is unchanged |
+| d7ea28f8: the simulated operator repeats no successful recovery until the late timers end | It avoided a failure, and is reverted. In a 24 h outage, timers are up to 864 s late, while the operator starts a new epoch every 40 s, so a region elects no leader until the outage ends. Seed 41001119 then hit the limit of 256 seals, which 55f5fd1e has removed, so the restart for that refusal stays out. Seed 4000136 (`--lose-regions true --size 3x3`) has the same loop, and its failure was not reproduced. Both pass, after about 2,700 epochs in one region |
+| A run may store a version that region 0 lacks, if that region or the storing one has had an alarm | It was broader than needed. A region may now store an activation only if its channel to region 0 was stopped, or it ran rolled back, while that request was pending. It may store other entries of that version only after such an activation in some region |
 | `region_behind_by_less_than_the_downtime_moves_no_booking_time` passes | **It accepts `is_disputed`, for a list of cut-off peers that the test supplies.** Another unit test sets that flag by hand, and asserts the refusal. No test covers `choose_round_time`, which joins the two. The form with one peer is still an expected failure |
-| `heads_above_the_export_of_their_region_are_reported_as_not_verified` | Stricter for its trigger: status 1, and no CSV. **No test asserts `unverified_head_height` any more**, which an honest export still reports with status 0 |
-| 4defbf19: the Go verifier accepts a `channel_stopped` refund after any refusal | Looser, as a verdict needs, and a refund after a credit is still refused. **No vector has the case.** The promise checker's `evidence.py` still rejects it |
+| `heads_above_the_export_of_their_region_are_reported_as_not_verified` | Stricter for its trigger: status 1, and no CSV. `honest_export_reports_the_height_of_a_head_that_was_recorded_after_its_start` has its former assertions on `unverified_head_height` |
+| 4defbf19: the Go verifier accepts a `channel_stopped` refund after any refusal | Looser, as a verdict needs. `readmissions.json` has that refund after a refusal (valid) and after a credit (invalid), each with an event and with a parcel. The promise checker agrees on all four, and also requires a stopped channel or a readmitted destination |
 | New: `ledger_without_holds_is_final_in_whichever_part_of_a_second_the_report_ends` | **It does not assert finality.** It passes for any output that lacks "All equations hold." |
-| New: `wrong_backups.rs` accepts six refusals of a valid prefix | **By their text alone.** "disagree on the outcome of its hold" passes without a verdict in the model. Plans that are accepted are compared with the model, but never run |
-| P1 in `guarantees.md`: "after the request's base height" instead of "after the backup" | **A weaker promise, as the cost of a fix.** Once a peer has seen a later head, a readmission omits a disk's uncommitted blocks, which may have been acknowledged. `log-proof.md` has the options |
+| New: `wrong_backups.rs` accepts six refusals of a valid prefix | "disagree on the outcome of its hold" now passes only if the model has a verdict on that channel, and has ended that hold without its outcome. **The other five still pass by their text alone.** Plans that are accepted are compared with the model, but never run |
+| P1 in `guarantees.md`: "after the request's base height" instead of "after the backup" | **A weaker promise, as the cost of a fix.** Once a peer has seen a later head, a readmission omits a disk's uncommitted blocks, which may have been acknowledged. `log-proof.md` has the options and the cost |
 | The other changes to `guarantees.md` | The refunds after a restore are the cost of fixing bug 318. "The whole unsent backlog", an id per region and the 429 state what 0.4.0 did. The exception for a second copy is narrower, and P5 is stronger |
 | `restored_region_cancels_nothing_until_the_destination_accepts_its_head` | The same trigger under a new contract. It asserts the refund, and that nothing was paid |
 | `region_starts_if_readmit_is_repeated_between_the_restores` | As strict. It asserts the refusal, no new epoch and no payment, and then the start with equal rebuilds |
-| `plan_refuses_each_missing_or_outdated_input` has no key rotation | Version 5 accepts it, which a process test covers. The refusal at version 4 has only a unit test of the plan, so no test shows that it precedes the approval |
+| `plan_refuses_each_missing_or_outdated_input` has no key rotation | Version 5 accepts it, which a process test covers. `backup_without_the_last_member_set_is_refused_before_the_approval_at_version_4` has its trigger and both refusals, and asserts that nothing is recorded before the approval |
 | `verdict_refunds_a_hold_between_two_rolled_back_regions`; `audit/readmission.rs` | As strict, with one more refusal each. The mock's chains have no transfers, which the comparison of checkpoints does not need |
 | A future camt.053, a contradicting id, an oversized payment, a version 1 resend, an old `EndToEndId`, and the table of debit scopes | As strict. Each keeps its input, and asserts the refusal or the withheld status |
 | A placeholder as `EndToEndId`, the settlement time, and two compatibility tests that now use a flag or `home_checked` | They asserted bugs 343 and 363. The old unflagged input is now asserted to settle, and a resend is still withheld |
