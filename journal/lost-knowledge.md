@@ -47,7 +47,7 @@ the later of their times counts, so one wrong region still lengthens the skip. T
 |---|---|
 | Let banks repeat their cancellations for some time | A bank that does not pays twice, and a link that works leaves no time |
 | Refund in the epoch's first block | The lost blocks may have sent the hold instead, if its destination was not checked |
-| A new replicated mark, with a reason of its own | It needs version 5, and a rule in every verifier. The [reason](restore-refunds.md) was added later |
+| A new replicated mark, with a reason of its own | It needs version 5, and a rule in every verifier |
 | **Keep them unsent, and cancel them once the destination has confirmed a head** | Chosen. It uses only commands of version 4, and is what a readmission does |
 
 The first block sets the link's send limit to the holds in the tree. Each leader's gateway keeps it there while an unsent hold is [from a block up to the base](bugs/bug-411-time-reset-defeats-lost-cancellations.md), and cancels those.

@@ -65,9 +65,6 @@ func computeSharedLeaf(events []event, index uint64) (leaf tlog.Hash, err error)
 		return leaf, err
 	}
 	data := []byte{decisionBatchTag, decisionBatchVersion}
-	if version := proof.Refusals.getFields()[0]; version > decisionBatchVersion {
-		data[1] = version
-	}
 	for _, integer := range []uint64{index - offset, sequence - offset, uint64(proof.BatchSize)} {
 		data = binary.AppendUvarint(data, integer)
 	}

@@ -243,7 +243,7 @@ func isValidMask(data []byte, holdCount int) bool {
 	isValid, markedCount := decodeValue(data, &mask) == nil, 0
 	for offset := 0; offset < maxParcelSize; offset++ {
 		count := int(mask.Cancelled[offset/8]>>(offset%8)&1 + mask.Expired[offset/8]>>(offset%8)&1)
-		isValid = isValid && (count == 0 || offset < holdCount)
+		isValid = isValid && (count == 0 || count == 1 && offset < holdCount)
 		markedCount += count
 	}
 	return isValid && markedCount > 0

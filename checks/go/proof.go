@@ -230,8 +230,7 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 			(refusal == nil || *refusal == e.Refund.Reason || e.Refund.Reason == reasonChannelStopped):
 			kind = "refund"
 		case e.Cancellation != nil && isHeld(e.Cancellation.Sequence, e.Cancellation.Transfer) &&
-			(e.Cancellation.Reason == reasonCancelled || e.Cancellation.Reason == reasonDeadlineExpired ||
-				e.Cancellation.Reason == reasonRegionRestored):
+			(e.Cancellation.Reason == reasonCancelled || e.Cancellation.Reason == reasonDeadlineExpired):
 			kind = "cancellation"
 		}
 		if step.Header.Region != expectedRegion {

@@ -735,7 +735,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= reasonRegionRestored }
+func (r reason) isInRange() bool    { return r <= reasonApprovalRequired }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
@@ -744,16 +744,13 @@ func (k alarmKind) isInRange() bool { return k <= 3 }
 func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
 
 const (
-	reasonDeadlineExpired reason = 5
-	reasonChannelStopped  reason = 15
-	reasonCancelled       reason = 16
-	reasonRegionRestored  reason = 21
+	reasonDeadlineExpired  reason = 5
+	reasonChannelStopped   reason = 15
+	reasonCancelled        reason = 16
+	reasonApprovalRequired reason = 20
 )
 
 func (r reason) getVersion() byte {
-	if r == reasonRegionRestored {
-		return 5
-	}
 	if r >= reasonCancelled {
 		return 4
 	}
@@ -763,17 +760,8 @@ func (r reason) getVersion() byte {
 	return formatVersion
 }
 
-func (cancellationMask) getTag() byte { return 25 }
-
-// getVersion returns 5 if a hold has both bits, which stand for reasonRegionRestored.
-func (mask cancellationMask) getVersion() byte {
-	for index, bits := range mask.Cancelled {
-		if bits&mask.Expired[index] != 0 {
-			return 5
-		}
-	}
-	return 4
-}
+func (cancellationMask) getTag() byte     { return 25 }
+func (cancellationMask) getVersion() byte { return 4 }
 
 func (a account) getRegion() region { return region(a.Prefix % 8) }
 func (a account) getBank() uint32   { return a.Prefix / 8 }

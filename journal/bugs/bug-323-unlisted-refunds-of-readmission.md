@@ -8,7 +8,7 @@
 |---|---|
 | Deliver the backlog | Unsafe. A bank that cancelled a hold in a lost block may have paid it another way, and no survivor shows which |
 | Abandon the backlog, which refunds it as `channel_stopped` | The abandoned count is a prefix, so it would also refund the holds in the tree, which only need delivery |
-| A reason of its own | Added later, [beside the list](../restore-refunds.md). A mask had bits for two reasons, and is part of the channel's leaves, the proofs and every verifier. A backup at version 4 could not use it |
+| A reason of its own | Not built. A mask has bits for two reasons, and is part of the channel's leaves, the proofs and every verifier. A backup at version 4 could not use it |
 | **List the holds, and have their banks pay again under new ids** | Chosen |
 
 **Fix.** `readmit` writes `refunded-holds.json`, and counts its items in the report. It derives the list from the state before and after the rebuild, so a stored plan gives the same one. The list omits each
@@ -19,4 +19,4 @@ link only the holds after the backup's last signing point are refunded. `readmis
 
 **Cost.** `readmit` reads each unresolved channel batch once more, and keeps the list in memory.
 
-**The reason.** From protocol version 5, these holds report `region_restored`, or `ED05`. `refund_of_a_readmission_has_its_own_reason`, first an expected failure, shows that.
+**Still open.** These holds report `cancelled`, or `DS02`, like a bank's own cancellation. Only the operator's list tells them apart. `refund_of_a_readmission_has_its_own_reason` is the expected failure.

@@ -32,7 +32,6 @@ REASON_VERSIONS = {
     "bank_suspended": 4,
     "exceeds_original": 4,
     "approval_required": 4,
-    "region_restored": 5,
 }
 REASONS = (
     "insufficient_funds",
@@ -320,8 +319,7 @@ def _compute_shared_leaf(proof: BatchProof, run: Sequence[DecodedEvent], index: 
         *(encode_integer(it) + encode_integer(REASONS.index(name)) for it, name in proof.refusals),
         proof.record_hash,
     ]
-    version = max([4, *(REASON_VERSIONS.get(name, VERSION) for _, name in proof.refusals)])
-    return hash_value(DECISION_BATCH_TAG, b"".join(fields), version)
+    return hash_value(DECISION_BATCH_TAG, b"".join(fields), 4)
 
 
 # A run indexes its record several times, and decoding is most of that work.

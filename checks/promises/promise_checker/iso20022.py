@@ -27,7 +27,6 @@ REASON_CODES = {
     "cancelled": "DS02",
     "bank_suspended": "AC06",
     "exceeds_original": "AM09",
-    "region_restored": "ED05",
 }
 # The `TxCxlSts` and reason code in a camt.029, as a `CancellationAttempt.answer`.
 CANCELLATION_ANSWERS = {

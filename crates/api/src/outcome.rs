@@ -83,7 +83,7 @@ pub enum Reason {
     HomeRegionMismatch,
     /// An alarm stopped the channel before the destination decided on the transfer.
     ChannelStopped,
-    /// The sending bank cancelled the hold. Before protocol version 5, it also stands for `RegionRestored`.
+    /// The sending bank cancelled the hold, or may have in a block that its region has lost.
     Cancelled,
     /// The hold to cancel has ended, or may have been sent.
     TooLate,
@@ -93,8 +93,6 @@ pub enum Reason {
     ExceedsOriginal,
     /// The request needs an open approval by another treasury credential.
     ApprovalRequired,
-    /// A restore or a readmission refunded the hold, because its region's lost blocks may have ended it.
-    RegionRestored,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

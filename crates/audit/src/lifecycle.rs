@@ -153,10 +153,7 @@ impl<'a> Lifecycle<'a> {
                     .then_some((Refund, Some(*reason)))
             }
             (Hold, Event::Cancellation { sequence, transfer, reason }) => {
-                let is_valid_reason = matches!(
-                    reason,
-                    Reason::Cancelled | Reason::DeadlineExpired | Reason::RegionRestored
-                );
+                let is_valid_reason = matches!(reason, Reason::Cancelled | Reason::DeadlineExpired);
                 (is_at_source && is_same(*sequence, transfer) && is_valid_reason)
                     .then_some((StepKind::Cancellation, Some(*reason)))
             }

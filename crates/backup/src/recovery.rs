@@ -20,7 +20,9 @@ use zledger_replica::epoch::{
 };
 use zledger_replica::log_proof::EpochEvidence;
 use zledger_types::encoding::Format;
-use zledger_types::{AdminAction, Genesis, MemberSet, ReadmissionRequest, RegionId, Request};
+use zledger_types::{
+    AdminAction, Genesis, MemberSet, ReadmissionRequest, Reason, RegionId, Request,
+};
 
 use crate::check::PeerRecords;
 use crate::hold_lists::ListedRefund;
@@ -127,7 +129,7 @@ impl ApiTransport<'_> {
                 refunds.extend(
                     page.holds
                         .iter()
-                        .map(|hold| ListedRefund::new(self.genesis, hold, page.reason)),
+                        .map(|hold| ListedRefund::new(self.genesis, hold, Reason::Cancelled)),
                 );
                 next_index = page.next_index;
             }

@@ -8,8 +8,8 @@
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::view::RegionView;
-use zledger_types::{Command, HoldBatch, Now, NumberedHold, Reason, RegionId, Stream};
+use zledger_types::view::CancellationView;
+use zledger_types::{HoldBatch, Now, NumberedHold, RegionId, Stream};
 
 use crate::output::Outputs;
 use crate::store::get_if_loaded;
@@ -41,12 +41,10 @@ impl LostCancellations {
         &mut self,
         now: Now,
         peer: RegionId,
-        view: &RegionView,
+        view: &CancellationView,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<bool> {
-        let version = view.administration.protocol_version;
-        let view = &view.channels[peer.index()].cancellations;
         let Some(open_batch) = &view.withheld_batch else { return Ok(true) };
         if let Some((sequence, retry_ms)) = self.pending
             && view.masks.find_reason(sequence).is_none()
@@ -81,10 +79,7 @@ impl LostCancellations {
                 if !view.is_enabled {
                     break;
                 }
-                outputs.push(match Reason::select_for_restore(version) {
-                    Reason::Cancelled => GatewayOutput::CancelHolds(holds),
-                    _ => GatewayOutput::Propose(Command::RefundUnsentHolds(holds)),
-                });
+                outputs.push(GatewayOutput::CancelHolds(holds));
             }
             if is_last {
                 return Ok(self.pending.is_none());

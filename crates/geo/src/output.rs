@@ -27,7 +27,7 @@ pub enum GatewayOutput {
     /// Drops the proposed deliveries from the region that are in no block yet. They are of its lost
     /// epoch, and a head of the next one could overtake and cover them.
     DiscardDeliveries(RegionId),
-    /// Submits the cancellation of each hold, before protocol version 5. It is repeated if it has no effect.
+    /// Submits the cancellation of each hold. It is repeated if it has no effect.
     CancelHolds(Vec<NumberedHold>),
 }
 

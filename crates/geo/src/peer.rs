@@ -312,7 +312,7 @@ impl Peer {
         let cancellations = &region_view.channels[self.id.index()].cancellations;
         // The leader's first head follows the epoch's first block.
         if let Some(refunds) = self.lost_cancellations.as_mut().filter(|_| own_head.is_some())
-            && refunds.poll_cancellations(now, self.id, region_view, store, outputs)?
+            && refunds.poll_cancellations(now, self.id, cancellations, store, outputs)?
         {
             self.lost_cancellations = None;
         }

@@ -294,7 +294,6 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::CredentialRevoked => api::Reason::CredentialRevoked,
         Reason::SelfRevocation => api::Reason::SelfRevocation,
         Reason::Cancelled => api::Reason::Cancelled,
-        Reason::RegionRestored => api::Reason::RegionRestored,
         Reason::TooLate => api::Reason::TooLate,
         Reason::BankSuspended => api::Reason::BankSuspended,
         Reason::ExceedsOriginal => api::Reason::ExceedsOriginal,

@@ -378,7 +378,6 @@ fn get_return_code(reason: Reason) -> ReasonCode {
         Reason::AccountFrozen | Reason::BankSuspended => ReasonCode::BlockedAccount,
         Reason::CurrencyMismatch => ReasonCode::NotAllowedCurrency,
         Reason::Cancelled => ReasonCode::FollowingCancellationRequest,
-        Reason::RegionRestored => ReasonCode::SettlementFailed,
         _ => ReasonCode::Narrative,
     }
 }

@@ -332,14 +332,6 @@ impl Ledger {
         CommandResult::Expired(holds.iter().map(expire).collect())
     }
 
-    /// A rebuild may repeat a refund that followed a lost activation of version 5.
-    fn refund_unsent_holds(&mut self, holds: &[NumberedHold]) -> Option<CommandResult> {
-        (self.administration().protocol_version >= ProtocolVersion::V5 || self.is_rebuilding())
-            .then_some(())?;
-        let refund = |hold| self.cancel(hold, Reason::RegionRestored).is_some();
-        Some(CommandResult::Expired(holds.iter().map(refund).collect()))
-    }
-
     fn execute_command(
         &mut self,
         command: &Command,
@@ -389,7 +381,6 @@ impl Ledger {
             Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
             Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),
-            Command::RefundUnsentHolds(holds) => self.refund_unsent_holds(holds).map(Ok),
             Command::DeliverLateOutcomes(peer, index, channel_batch) => {
                 Some(self.deliver_late_outcomes(*peer, (*index, channel_batch), outbox))
             }

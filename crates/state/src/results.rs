@@ -33,7 +33,7 @@ pub enum CommandResult {
     Resolved(Vec<Transfer>),
     /// The same, and the refusals at these offsets were of cancelled holds.
     ResolvedWithSkips(Vec<Transfer>, Vec<u32>),
-    /// Whether each hold expired, or was refunded as unsent.
+    /// Whether each hold expired.
     Expired(Vec<bool>),
     /// These runs of holds ended. The holds between them had ended before.
     ResolvedRuns(Vec<ResolvedRun>),
@@ -299,14 +299,9 @@ fn visit_command_events<'a>(
         {
             visit_resolutions(peer, channel_batch, refunded, skips, visit)
         }
-        (
-            Command::ExpireHolds(holds) | Command::RefundUnsentHolds(holds),
-            CommandResult::Expired(flags),
-        ) => {
-            let is_expiry = matches!(pair.0, Command::ExpireHolds(_));
-            let reason = if is_expiry { Reason::DeadlineExpired } else { Reason::RegionRestored };
+        (Command::ExpireHolds(holds), CommandResult::Expired(flags)) => {
             let expired = holds.iter().zip(flags).filter(|&(_, &is_expired)| is_expired);
-            expired.for_each(|(hold, _)| visit(create_cancellation(hold, reason)));
+            expired.for_each(|(hold, _)| visit(create_cancellation(hold, Reason::DeadlineExpired)));
         }
         (Command::DeliverFinalOutcomes(certified, channel_batch, _), result)
             if let Some((refunded, skips)) = result.get_resolution() =>

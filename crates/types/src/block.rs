@@ -99,9 +99,6 @@ pub enum Command {
     /// Ends the oldest open holds for the region, below this sequence number, by the recorded
     /// verdict. It covers at most [`MAX_CHANNEL_BATCH_SIZE`] sequence numbers.
     ApplyVerdict(RegionId, u64),
-    /// Refunds each of these holds as [`RegionRestored`](crate::Reason::RegionRestored), if it never
-    /// left the region. Before version 5 is active, only a rebuild can repeat it.
-    RefundUnsentHolds(Vec<NumberedHold>),
 }
 
 impl Command {
@@ -130,7 +127,7 @@ impl Command {
         match self {
             Self::DeliverHolds(_, holds) => holds.count_details_bytes(),
             Self::DeliverPackedHolds(_, packed) => packed.get_details_byte_count(),
-            Self::ExpireHolds(holds) | Self::RefundUnsentHolds(holds) => {
+            Self::ExpireHolds(holds) => {
                 holds.iter().map(|it| it.transfer.count_details_bytes()).sum()
             }
             _ => 0,
@@ -165,13 +162,11 @@ impl Command {
             Self::DeliverFinalOutcomes(certified, channel_batch, _) => {
                 ProtocolVersion::V3.max(certified.get_version()).max(channel_batch.get_version())
             }
-            Self::DeliverPackedHolds(_, packed) => packed.get_version(),
-            Self::DeliverPlannedOutcomes(_, outcomes, _)
-            | Self::DeliverLateOutcomes(_, _, outcomes) => {
-                outcomes.get_version().max(ProtocolVersion::V4)
-            }
-            Self::ExpireHolds(_) | Self::ApplyVerdict(..) => ProtocolVersion::V4,
-            Self::RefundUnsentHolds(_) => ProtocolVersion::V5,
+            Self::ExpireHolds(_)
+            | Self::DeliverPackedHolds(..)
+            | Self::DeliverPlannedOutcomes(..)
+            | Self::DeliverLateOutcomes(..)
+            | Self::ApplyVerdict(..) => ProtocolVersion::V4,
         }
     }
 
@@ -187,7 +182,7 @@ impl Command {
             Self::ApplyVerdict(..) => MAX_CHANNEL_BATCH_SIZE,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
-            Self::ExpireHolds(holds) | Self::RefundUnsentHolds(holds) => holds.len(),
+            Self::ExpireHolds(holds) => holds.len(),
         }
     }
 }
@@ -275,9 +270,6 @@ impl Control {
                 entries.iter().flat_map(|entry| &entry.proposal).map(Format::get_version),
             ),
             Self::RaiseAlarm(alarm) => alarm.get_version(),
-            Self::Rebuild(crate::RebuildStep::DictateOutcomes(outcomes)) => {
-                outcomes.get_version().max(ProtocolVersion::V4)
-            }
             Self::SetHeadConfirmed(..) | Self::Rebuild(_) | Self::AdoptReadmission(_) => {
                 ProtocolVersion::V4
             }

@@ -31,7 +31,7 @@ pub struct NumberedHold {
 }
 
 /// The holds of one channel batch that the source has refunded. Offset `i` is bit `i % 8` of byte
-/// `i / 8`. From protocol version 5 on, a hold with both bits has [`Reason::RegionRestored`].
+/// `i / 8`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CancellationMask {
     cancelled: [u8; MAX_CHANNEL_BATCH_SIZE / 8],
@@ -42,10 +42,7 @@ impl Format for CancellationMask {
     const TAG: Tag = Tag::CancellationMask;
 
     fn get_version(&self) -> ProtocolVersion {
-        match self.cancelled.iter().zip(&self.expired).any(|(first, second)| first & second != 0) {
-            true => ProtocolVersion::V5,
-            false => ProtocolVersion::V4,
-        }
+        ProtocolVersion::V4
     }
 }
 
@@ -56,29 +53,25 @@ impl CancellationMask {
     #[inline]
     pub fn get_reason(&self, offset: u64) -> Option<Reason> {
         let (index, bit) = (usize::try_from(offset / 8).ok()?, 1 << (offset % 8));
-        match (self.cancelled.get(index)? & bit != 0, self.expired[index] & bit != 0) {
-            (false, false) => None,
-            (true, false) => Some(Reason::Cancelled),
-            (false, true) => Some(Reason::DeadlineExpired),
-            (true, true) => Some(Reason::RegionRestored),
+        if self.cancelled.get(index)? & bit != 0 {
+            return Some(Reason::Cancelled);
         }
+        (self.expired[index] & bit != 0).then_some(Reason::DeadlineExpired)
     }
 
-    /// Marks the unmarked hold at `offset` with `reason`, which [`Self::get_reason`] can return.
+    /// Marks the hold at `offset` as expired for [`Reason::DeadlineExpired`], or else as cancelled.
     pub fn insert(&mut self, offset: u8, reason: Reason) {
-        let (index, bit) = (usize::from(offset / 8), 1 << (offset % 8));
-        if reason != Reason::DeadlineExpired {
-            self.cancelled[index] |= bit;
-        }
-        if matches!(reason, Reason::DeadlineExpired | Reason::RegionRestored) {
-            self.expired[index] |= bit;
-        }
+        let is_expiry = reason == Reason::DeadlineExpired;
+        let bits = if is_expiry { &mut self.expired } else { &mut self.cancelled };
+        bits[usize::from(offset / 8)] |= 1 << (offset % 8);
     }
 
-    /// Returns whether the mask marks a hold, and none from offset `hold_count` on.
+    /// Returns whether the mask marks a hold, none twice, and none from offset `hold_count` on.
     pub fn is_valid(&self, hold_count: usize) -> bool {
         let mut excess_offsets = hold_count as u64..MAX_CHANNEL_BATCH_SIZE as u64;
-        *self != Self::default() && excess_offsets.all(|offset| self.get_reason(offset).is_none())
+        *self != Self::default()
+            && self.cancelled.iter().zip(&self.expired).all(|(first, second)| first & second == 0)
+            && excess_offsets.all(|offset| self.get_reason(offset).is_none())
     }
 
     /// Returns the leaf of the masked channel batch whose own hash is `channel_batch_hash`. It
@@ -215,22 +208,6 @@ mod tests {
         assert_ne!(hash_stream_item(&[&encoded[..], &channel_batch_hash.0].concat()), leaf);
         assert!(mask.is_valid(10) && !mask.is_valid(9));
         mask.insert(9, Reason::DeadlineExpired);
-        let mut version_4 = mask.encode();
-        version_4[1] = 4;
-        assert!(CancellationMask::decode_canonical(&version_4).is_err());
-        assert!(!CancellationMask::default().is_valid(10));
-    }
-
-    #[test]
-    fn mask_keeps_three_reasons_apart_and_needs_version_5_only_for_the_third() {
-        let reasons = [Reason::Cancelled, Reason::DeadlineExpired, Reason::RegionRestored];
-        let (mut mask, mut versions) = (CancellationMask::default(), Vec::new());
-        for (offset, reason) in (0..).zip(reasons) {
-            mask.insert(offset, reason);
-            versions.push(mask.get_version().0);
-        }
-        assert_eq!([0, 1, 2].map(|offset| mask.get_reason(offset)), reasons.map(Some));
-        assert_eq!((versions, mask.get_reason(3)), (vec![4, 4, 5], None));
-        assert!(mask.is_valid(3) && !mask.is_valid(2));
+        assert!(!mask.is_valid(10) && !CancellationMask::default().is_valid(10));
     }
 }

@@ -139,7 +139,7 @@ impl HoldBatch {
     fn decode_item(item: &[u8]) -> Option<Self> {
         let (mask, channel_batch) = CancellationMask::split_item(item);
         layout::read_start(&mut channel_batch.get(2..)?)?;
-        let mask = mask.map(CancellationMask::decode_canonical).transpose().ok()?.map(Box::new);
+        let mask = mask.map(CancellationMask::decode).transpose().ok()?.map(Box::new);
         Self::decode(channel_batch)
             .ok()
             .filter(|batch| batch.mask.is_none())
@@ -179,8 +179,7 @@ impl Format for HoldBatch {
 
     fn get_version(&self) -> ProtocolVersion {
         let transfers = self.transfers.iter().map(Transfer::get_version);
-        let mask = self.mask.as_deref().map(Format::get_version);
-        ProtocolVersion::find_highest(transfers.chain(mask)).max(self.get_layout())
+        ProtocolVersion::find_highest(transfers).max(self.get_layout())
     }
 }
 

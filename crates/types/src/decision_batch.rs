@@ -32,13 +32,8 @@ impl Format for DecisionBatch {
     const TAG: Tag = Tag::DecisionBatch;
 
     fn get_version(&self) -> ProtocolVersion {
-        find_batch_version(&self.refusals)
+        ProtocolVersion::V4
     }
-}
-
-/// Returns the lowest version that has a shared leaf with `refusals`.
-pub(crate) fn find_batch_version(refusals: &[Refusal]) -> ProtocolVersion {
-    refusals.iter().map(|it| it.reason.get_version()).fold(ProtocolVersion::V4, Ord::max)
 }
 
 impl Format for Transfer {

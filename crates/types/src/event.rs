@@ -52,13 +52,13 @@ pub enum Event<'a> {
     /// State other than balances changed.
     Control(Cow<'a, Control>),
     /// The source returned a hold that never left it to the payer. It is the event of a
-    /// [`Request::Cancel`] that took effect, of an expiry, or of a refund after a restore.
+    /// [`Request::Cancel`] that took effect, or of an expiry.
     Cancellation {
         /// The hold's number in its channel.
         sequence: u64,
         /// The transfer.
         transfer: Cow<'a, Transfer>,
-        /// [`Reason::Cancelled`], [`Reason::DeadlineExpired`] or [`Reason::RegionRestored`].
+        /// [`Reason::Cancelled`] or [`Reason::DeadlineExpired`].
         reason: Reason,
     },
     /// The refusals of consecutive holds arrived, each of which has had its `Cancellation`.
@@ -90,17 +90,13 @@ impl Format for Event<'_> {
                 request.get_version().max(reason.get_version())
             }
             Self::Request { request, .. } => request.get_version(),
-            Self::Decision { batch_proof: Some(proof), refusal, .. } => {
-                let version = crate::decision_batch::find_batch_version(&proof.refusals);
-                refusal.map_or(version, |reason| reason.get_version().max(version))
-            }
+            Self::Decision { batch_proof: Some(_), .. } => ProtocolVersion::V4,
             Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
             Self::Decision { transfer, refusal: Some(reason), .. }
             | Self::Refund { transfer, reason, .. } => {
                 transfer.get_version().max(reason.get_version())
             }
-            Self::Cancellation { reason, .. } => reason.get_version().max(ProtocolVersion::V4),
-            Self::Skip { .. } => ProtocolVersion::V4,
+            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V4,
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
         }

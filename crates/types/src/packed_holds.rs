@@ -20,16 +20,16 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zledger_merkle::hash_leaf;
 
+use crate::encoding::append_encoding;
 use crate::encoding::columns::{
     ByteString, EMPTY_COLUMN, Flags, read_accounts, read_count, read_integers, read_repeats,
     write_accounts, write_integers, write_repeats,
 };
 use crate::encoding::compression::{MIN_COMPRESSED_DETAILS_BYTES, read_frame, write_frame};
 use crate::encoding::deliveries::{BorrowedOptionalFields, OptionalFields, read_value};
-use crate::encoding::{Format, append_encoding};
 use crate::{
-    AccountId, Amount, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, ProtocolVersion,
-    Refusal, TimeChange, Transfer, TransferId, TreeHead, compute_transfer_root,
+    AccountId, Amount, DecisionBatch, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Refusal, TimeChange,
+    Transfer, TransferId, TreeHead, compute_transfer_root,
 };
 
 /// What precedes the first time change.
@@ -44,7 +44,6 @@ pub struct PackedHolds {
     holds: OnceLock<HoldBatch>,
     transfer_count: usize,
     details_byte_count: usize,
-    version: ProtocolVersion,
     /// Always well-formed.
     columns: Box<[u8]>,
     transfer_root: Option<Hash>,
@@ -84,20 +83,7 @@ impl PackedHolds {
         transfer_root: Option<Hash>,
     ) -> Self {
         let transfer_count = holds.transfers.len();
-        let version = holds.mask.as_deref().map_or(ProtocolVersion::V4, Format::get_version);
-        Self {
-            transfer_count,
-            details_byte_count,
-            version,
-            holds: holds.into(),
-            columns,
-            transfer_root,
-        }
-    }
-
-    /// Returns the lowest version that has the packed batch, without decoding it.
-    pub fn get_version(&self) -> ProtocolVersion {
-        self.version
+        Self { transfer_count, details_byte_count, holds: holds.into(), columns, transfer_root }
     }
 
     /// Makes the decisions share one leaf, which hashes each transfer. Other replicas execute the

@@ -310,7 +310,7 @@ pub enum Reason {
     HomeRegionMismatch,
     /// An alarm stopped the channel before the destination decided on the hold.
     ChannelStopped,
-    /// The sending bank cancelled the hold. Before protocol version 5, it also stands for `RegionRestored`.
+    /// The sending bank cancelled the hold, or may have in a block that its region has lost.
     Cancelled,
     /// The hold to cancel has ended, or may have been sent.
     TooLate,
@@ -320,20 +320,9 @@ pub enum Reason {
     ExceedsOriginal,
     /// The request needs an open approval by another treasury credential.
     ApprovalRequired,
-    /// A restore or a readmission refunded the hold, because its region's lost blocks may have ended it.
-    RegionRestored,
 }
 
 impl Reason {
-    /// Returns the reason of the refunds that a restore or a readmission makes at `version`.
-    pub fn select_for_restore(version: ProtocolVersion) -> Self {
-        if version >= Self::RegionRestored.get_version() {
-            Self::RegionRestored
-        } else {
-            Self::Cancelled
-        }
-    }
-
     /// Returns the lowest version that has the reason.
     pub fn get_version(self) -> ProtocolVersion {
         match self {
@@ -341,7 +330,6 @@ impl Reason {
                 ProtocolVersion::V4
             }
             Self::ApprovalRequired => ProtocolVersion::V4,
-            Self::RegionRestored => ProtocolVersion::V5,
             Self::ChannelStopped => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
@@ -371,7 +359,6 @@ impl Reason {
             Self::BankSuspended => "bank_suspended",
             Self::ExceedsOriginal => "exceeds_original",
             Self::ApprovalRequired => "approval_required",
-            Self::RegionRestored => "region_restored",
         }
     }
 }

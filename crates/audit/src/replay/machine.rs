@@ -342,7 +342,7 @@ impl Machine {
                                 .err()
                                 != refusal
                     }
-                    _ => matches!(refusal, Some(Reason::Cancelled | Reason::RegionRestored)),
+                    _ => refusal == Some(Reason::Cancelled),
                 };
                 if is_masked {
                     return Ok(spill.channels[peer].masked.append_value(&sequence)?);
@@ -383,15 +383,8 @@ impl Machine {
                     || transfer
                         .deadline_ms
                         .is_some_and(|deadline_ms| deadline_ms < get_unix_ms(self.time_ms));
-                let is_justified = match reason {
-                    Reason::Cancelled => true,
-                    Reason::DeadlineExpired => is_overdue,
-                    Reason::RegionRestored => {
-                        self.is_rebuilding()
-                            || self.administration.protocol_version >= ProtocolVersion::V5
-                    }
-                    _ => false,
-                };
+                let is_justified = reason == Reason::Cancelled
+                    || (reason == Reason::DeadlineExpired && is_overdue);
                 require_rule(is_justified, || {
                     format!("hold {sequence} cannot end for {reason:?}")
                 })?;

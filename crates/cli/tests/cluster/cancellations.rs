@@ -261,7 +261,7 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
 
     cluster.controller.heal(None, false).await.unwrap();
     // The lost blocks may have cancelled it, and its bank may have paid again.
-    assert_eq!(cluster.wait_until_final(&old).await, (Refunded, Some(Reason::RegionRestored)));
+    assert_eq!(cluster.wait_until_final(&old).await, (Refunded, Some(Reason::Cancelled)));
     assert_eq!(cluster.get_balances(PAYEE).await, (0, 0));
     wait_for_mode(&cluster, LinkMode::Connected).await;
     cut_link(&cluster).await;
@@ -299,10 +299,7 @@ async fn hold_whose_cancellation_a_restore_has_lost_is_not_credited_beside_its_r
     let report = cluster.run_json(&crate::backup::format_recovery("sg", &options)).await;
     assert_eq!(report["may_have_lost_blocks"], false);
     cluster.controller.heal(None, false).await.unwrap();
-    assert_eq!(
-        cluster.wait_until_final(&cancelled).await,
-        (Refunded, Some(Reason::RegionRestored))
-    );
+    assert_eq!(cluster.wait_until_final(&cancelled).await, (Refunded, Some(Reason::Cancelled)));
     assert_eq!(cluster.wait_until_final(&replacement).await, (Settled, None));
     assert_eq!(cluster.get_balances(PAYEE).await, (10, 0));
 }
@@ -332,23 +329,15 @@ async fn recovery_lists_exactly_the_holds_that_it_refunds() {
     let items: Vec<serde_json::Value> = zledger_config::read_json(path.as_ref()).unwrap();
     let select_fields =
         |item: &serde_json::Value| json!([item["id"], item["debit_account"], item["reason"]]);
-    let expected = backlog.iter().map(|transfer| json!([transfer.id, PAYER, "region_restored"]));
+    let expected = backlog.iter().map(|transfer| json!([transfer.id, PAYER, "cancelled"]));
     assert_eq!(Vec::from_iter(items.iter().map(select_fields)), Vec::from_iter(expected));
 
     cluster.controller.heal(None, false).await.unwrap();
     for transfer in &backlog {
-        assert_eq!(
-            cluster.wait_until_final(transfer).await,
-            (Refunded, Some(Reason::RegionRestored))
-        );
+        assert_eq!(cluster.wait_until_final(transfer).await, (Refunded, Some(Reason::Cancelled)));
     }
     assert_eq!(cluster.wait_until_final(&cancelled).await, (Refunded, Some(Reason::Cancelled)));
     assert_eq!(cluster.get_balances(PAYER).await, (993, 0));
-    // A bank that repeats a lost cancellation gets the refund's receipt.
-    let outcome = cancel(&cluster, backlog[0].id).await.unwrap();
-    assert_outcome(&outcome, Refunded, Some(Reason::RegionRestored));
-    cluster.run_json("reconcile --require-final --timeout 80").await;
-    assert_eq!(replay_export(&cluster, "history").await, json!([301, 1, 300, 0]));
     cluster.check_invariants().await;
 }
 

@@ -101,12 +101,6 @@ fn list_valid_receipts(history: &History) -> Vec<Value> {
     batch.holds.transfers[200].reference = Some(Reference::Return(details.into()).into());
     let receipt = batch.create_receipt(history, 199..202);
     vectors.push(describe_receipt("version 4 reference in a full batch", true, &receipt));
-    for (name, offsets) in [("credit beside a version 5 reason", 0..1), ("version 5 reason", 1..2)]
-    {
-        let mut batch = SignedBatch::new(3, &[1]);
-        batch.refusals[0].reason = Reason::RegionRestored;
-        vectors.push(describe_receipt(name, true, &batch.create_receipt(history, offsets)));
-    }
     vectors
 }
 

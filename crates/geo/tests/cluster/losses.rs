@@ -148,11 +148,8 @@ fn restore_with_unsent_holds(cluster: &mut Cluster) {
 /// The 700 holds fill two channel batches, and a part of the open one.
 #[test]
 fn holds_that_the_lost_blocks_may_have_cancelled_are_refunded_and_later_ones_are_sent() {
-    let create_cases = |version| [0, 300, 600, 900, 1200].map(|time_ms| (version, time_ms));
-    for (version, leader_change_ms) in
-        [ProtocolVersion::V4, ProtocolVersion::LATEST].map(create_cases).concat()
-    {
-        let mut cluster = Cluster::with_protocol_version(2, 200, 1, version);
+    for leader_change_ms in [0, 300, 600, 900, 1200] {
+        let mut cluster = Cluster::new(2, 200, 1);
         cluster.run_for(3000);
         cluster.network.cut_links(|_, _| true);
         cluster

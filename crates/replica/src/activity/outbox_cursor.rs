@@ -122,9 +122,8 @@ fn recover_masked_batch(peer: &PeerFiles, index: u64) -> io::Result<HoldBatch> {
     for outcome_index in find_first(0..outcome_count, is_reached)?..outcome_count {
         let outcomes = read_outcomes(outcome_index)?;
         for (offset, sequence) in (0..=u8::MAX).zip(holds.first_sequence..get_end(&holds)) {
-            if let Some(
-                reason @ (Reason::Cancelled | Reason::DeadlineExpired | Reason::RegionRestored),
-            ) = outcomes.find_refusal(sequence)
+            if let Some(reason @ (Reason::Cancelled | Reason::DeadlineExpired)) =
+                outcomes.find_refusal(sequence)
                 && peer.resolutions.len() > 0
                 && peer.resolutions.find(sequence, &mut hint)?.kind == ResolutionKind::Skip
             {

@@ -17,7 +17,7 @@ pub(super) enum DeliveryKind {
     Holds(RegionId),
     /// Outcomes from the region.
     Outcomes(RegionId),
-    /// This region's overdue holds, or those that it refunds after a restore.
+    /// This region's overdue holds.
     Expiry,
 }
 
@@ -59,7 +59,6 @@ impl Delivery {
                 let deadlines_ms = holds.iter().filter_map(|hold| hold.transfer.deadline_ms);
                 (DeliveryKind::Expiry, deadlines_ms.collect())
             }
-            Command::RefundUnsentHolds(_) => (DeliveryKind::Expiry, Vec::new()),
             Command::DeliverOutcomes(source, _)
             | Command::DeliverPlannedOutcomes(source, ..)
             | Command::DeliverLateOutcomes(source, ..)
@@ -70,7 +69,7 @@ impl Delivery {
             Command::Control(_) => panic!("`command` is a control command, which is not paced"),
         };
         let may_refund_return = match command {
-            Command::ExpireHolds(holds) | Command::RefundUnsentHolds(holds) => {
+            Command::ExpireHolds(holds) => {
                 holds.iter().any(|it| it.transfer.get_return().is_some())
             }
             Command::DeliverOutcomes(_, outcomes)

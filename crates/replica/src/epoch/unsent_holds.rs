@@ -5,7 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use zledger_state::{Ledger, Outbox};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{HoldBatch, NumberedHold, ProtocolVersion, Reason, RegionId, Stream, Transfer};
+use zledger_types::{HoldBatch, NumberedHold, ProtocolVersion, RegionId, Stream, Transfer};
 
 /// Bounds the reads and the size of one [`UnsentHoldPage`].
 const MAX_PAGE_CHANNEL_BATCHES: u64 = 256;
@@ -22,12 +22,10 @@ pub struct UnsentHoldQuery {
 }
 
 /// Open holds of one channel that are not in its tree, in order and without their references.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UnsentHoldPage {
     /// The holds.
     pub holds: Vec<NumberedHold>,
-    /// The reason of their refunds.
-    pub reason: Reason,
     /// The index of the next page's first channel batch, if there is such a page.
     pub next_index: Option<u64>,
 }
@@ -55,11 +53,9 @@ impl UnsentHoldQuery {
         ledger: &Ledger,
         outbox: &dyn Outbox,
     ) -> io::Result<UnsentHoldPage> {
-        let version = ledger.administration().protocol_version;
-        let reason = Reason::select_for_restore(version);
-        let mut page = UnsentHoldPage { holds: Vec::new(), reason, next_index: None };
+        let mut page = UnsentHoldPage::default();
         // No hold can be cancelled before version 4, so none is refunded.
-        if version < ProtocolVersion::V4 {
+        if ledger.administration().protocol_version < ProtocolVersion::V4 {
             return Ok(page);
         }
         let view = ledger.get_view().channels.swap_remove(self.peer.index()).cancellations;

@@ -331,8 +331,8 @@ impl<'a> HistoryReader<'a> {
             Event::Decision { sequence, ref transfer, refusal: Some(reason), .. } => {
                 let source = transfer.debit_account.region();
                 // An operator's verdict has the same reason, but precedes the source's refund.
-                let is_cancelled = matches!(reason, Reason::Cancelled | Reason::RegionRestored)
-                    && !self.was_indeterminate(transfer, sequence);
+                let is_cancelled =
+                    reason == Reason::Cancelled && !self.was_indeterminate(transfer, sequence);
                 let is_refunded = is_cancelled || self.view.is_refusal_refunded(source, sequence);
                 if is_refunded { Status::Refunded(reason) } else { Status::Held }
             }

@@ -147,19 +147,16 @@ pub(super) fn cancel_unsent_holds(
     builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Holds))?;
     builder.push_control(Control::SetHeadConfirmed(peer, true))?;
     let view = builder.ledger.get_view().channels.swap_remove(peer.index()).cancellations;
-    let default_reason =
-        Reason::select_for_restore(builder.ledger.administration().protocol_version);
     for index in view.unsent_channel_batches {
         let own =
             HoldBatch::decode(&builder.outbox.read_channel_batch(peer, Stream::Holds, index)?)?;
-        let (mut cancellations, mut expiries, mut refunds) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut cancellations, mut expiries) = (Vec::new(), Vec::new());
         for (offset, transfer) in (0..).zip(own.transfers) {
             let hold = NumberedHold { sequence: own.first_sequence + offset, transfer };
             let copy = evidence.and_then(|it| it.find_received_hold(hold.sequence));
-            match copy.map_or(Some(default_reason), |(_, cancellation)| cancellation) {
+            match copy.map_or(Some(Reason::Cancelled), |(_, cancellation)| cancellation) {
                 _ if view.masks.find_reason(hold.sequence).is_some() => {}
                 Some(Reason::DeadlineExpired) => expiries.push(hold),
-                Some(Reason::RegionRestored) => refunds.push(hold),
                 Some(_) => cancellations.push(Request::Cancel(hold.into())),
                 None => {}
             }
@@ -167,9 +164,6 @@ pub(super) fn cancel_unsent_holds(
         builder.push_requests(&cancellations)?;
         if !expiries.is_empty() {
             builder.push_commands(vec![Command::ExpireHolds(expiries)])?;
-        }
-        if !refunds.is_empty() {
-            builder.push_commands(vec![Command::RefundUnsentHolds(refunds)])?;
         }
     }
     Ok(())

@@ -373,12 +373,6 @@ fn undecided_hold_after_the_last_signing_point_of_the_backup_is_cancelled() {
     fixture.send_lost_hold(1, 0);
     let hold = NumberedHold { sequence: 0, transfer: create_outgoing_payment(1) };
     fixture.lost.submit(Request::Cancel(hold.into()));
-    assert_eq!(fixture.readmit_with_hold(false), ((1000, 0), Some(Reason::RegionRestored)));
-}
-
-#[test]
-fn backup_of_version_4_refunds_with_a_reason_of_that_version() {
-    let mut fixture = Fixture::create_at_version(&[&create_payment(7, 1, 1)], ProtocolVersion::V4);
     assert_eq!(fixture.readmit_with_hold(false), ((1000, 0), Some(Reason::Cancelled)));
 }
 

@@ -236,11 +236,6 @@ impl Checker {
                         events.push(&Event::Control(Cow::Borrowed(control)));
                     }
                 }
-                Command::RefundUnsentHolds(holds) => {
-                    for hold in holds {
-                        self.cancel_hold(hold, Reason::RegionRestored, &mut events)?;
-                    }
-                }
                 Command::ExpireHolds(holds) => {
                     for hold in holds {
                         self.cancel_hold(hold, Reason::DeadlineExpired, &mut events)?;

@@ -133,31 +133,6 @@ fn only_an_overdue_hold_outside_the_tree_expires() {
 }
 
 #[test]
-fn refund_after_a_restore_needs_version_5_and_a_hold_outside_the_tree() {
-    for (version, expected, held, reason) in [
-        (ProtocolVersion::V4, CommandResult::Ignored, 2, None),
-        (
-            ProtocolVersion::V5,
-            CommandResult::Expired(vec![false, true, false]),
-            1,
-            Some(Reason::RegionRestored),
-        ),
-    ] {
-        let mut a = create_region(version);
-        a.apply(Command::Control(Control::SetHeadConfirmed(B, true)));
-        let sent = hold(&mut a, None);
-        a.add_signing_point();
-        set_link(&mut a, LinkMode::Autonomous, 0);
-        let unsent = hold(&mut a, None);
-        let execution = a.apply(Command::RefundUnsentHolds(vec![sent, unsent.clone(), unsent]));
-        assert_eq!(execution.results.commands, [expected]);
-        assert_eq!(a.get_balance(0), (1000 - held, held));
-        let masks = &a.ledger.get_view().channels[B.index()].cancellations.masks;
-        assert_eq!([0, 1].map(|sequence| masks.find_reason(sequence)), [None, reason]);
-    }
-}
-
-#[test]
 fn restored_or_rolled_back_region_cancels_nothing() {
     let mut a = start_outage(10);
     let holds = [(); 2].map(|()| hold(&mut a, None));

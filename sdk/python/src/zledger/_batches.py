@@ -19,8 +19,6 @@ class BatchProof(NamedTuple):
     refusals: list[tuple[int, int]]
     record_hash: bytes
     hashes: list[bytes]
-    version: int
-    """The version of the shared leaf, which the reasons of `refusals` can raise."""
 
 
 class Decision(NamedTuple):
@@ -78,4 +76,4 @@ def _compute_shared_leaf(
         encode_list([b"".join(map(encode_integer, refusal)) for refusal in proof.refusals]),
         proof.record_hash,
     ]
-    return hash_value(Tag.DECISION_BATCH, b"".join(fields), proof.version)
+    return hash_value(Tag.DECISION_BATCH, b"".join(fields), BATCH_VERSION)

@@ -40,7 +40,6 @@ REASON_VERSIONS = {
     "bank_suspended": 4,
     "exceeds_original": 4,
     "approval_required": 4,
-    "region_restored": 5,
 }
 REASONS = tuple(REASON_VERSIONS)
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
@@ -211,14 +210,13 @@ class EventDecoder:
     def _read_batch_proof(self) -> BatchProof:
         reader = self._reader
         reader.raise_version(BATCH_VERSION)
-        offset, run_length, batch_size = (reader.read_integer(32) for _ in range(3))
-        refusals = reader.read_list(lambda: (reader.read_integer(32), self._read_reason()))
         return BatchProof(
-            offset=offset,
-            run_length=run_length,
-            batch_size=batch_size,
-            refusals=[(index, REASONS.index(reason)) for index, reason in refusals],
-            version=max([BATCH_VERSION, *(REASON_VERSIONS[reason] for _, reason in refusals)]),
+            offset=reader.read_integer(32),
+            run_length=reader.read_integer(32),
+            batch_size=reader.read_integer(32),
+            refusals=reader.read_list(
+                lambda: (reader.read_integer(32), REASONS.index(self._read_reason()))
+            ),
             record_hash=reader.read_hash(),
             hashes=reader.read_list(reader.read_hash),
         )

@@ -66,23 +66,3 @@ async fn only_an_unsent_payment_is_cancelled() {
     assert_eq!(cluster.get_balances("fra:3:1").await, (1020, 0));
     cluster.check_invariants().await;
 }
-
-#[tokio::test]
-async fn payment_that_a_restore_refunds_is_not_reported_as_cancelled() {
-    let cluster = start_cluster(1).await;
-    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.heads.contains_key("sg")).await;
-    cluster.controller.cut(None, false).await.unwrap();
-    let is_autonomous = async || cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous;
-    wait_until("the link is autonomous", is_autonomous).await;
-    let payment = Payment::new(BICS[0], BICS[2], 1);
-    assert_eq!(cluster.send_payments(&[&payment]).await, ["PDNG"]);
-    crate::backup::back_up(&cluster).await;
-    let replicas = cluster.list_leader_first("sg").await;
-    cluster.kill_replicas(&replicas).await;
-    crate::backup::restore_and_recover(&cluster, "backup", &replicas).await;
-    cluster.controller.heal(None, false).await.unwrap();
-    let has_ended = async || cluster.query_status("bank-1", &payment).await.starts_with("RJCT");
-    wait_until("the payment has ended", has_ended).await;
-    assert_eq!(cluster.query_status("bank-1", &payment).await, "RJCT ED05");
-    assert_eq!(cluster.send_payments(&[&payment]).await, ["RJCT ED05"]);
-}
