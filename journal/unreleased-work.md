@@ -5,7 +5,7 @@ returns, detours, readmission, an archive and speed work. Its CI run failed, and
 0dfa02b, release 0.2.0. `git diff 0dfa02b 3cea187 -- journal` has its designs and measurements.
 
 Its journal, changelog and code were read for bugs that 0.2.0 has too. Release 0.3 took no feature or speed work from it; 0.4 [merges it](#the-merge).
-Each bug's own file, `bug-NNN-*.md`, says how far it is fixed, and the [known issues](../docs/known-issues.md) list those that are open.
+Each bug's own file, `bug-NNN-*.md`, says how far it is fixed, and the [known issues](../README.md#known-issues) list those that are open.
 
 | Bug | In 3cea187 | What became of it |
 |---|---|---|

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use zledger_client::api::{LinkBlocker, LinkMode};
 use zledger_testbed::{Isolation, ReplicaName};
 
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_for_value, wait_until};
 
 const SUCCESS: &str = "All equations hold.";
 
@@ -161,8 +161,12 @@ async fn ledger_without_holds_is_final_in_whichever_part_of_a_second_the_report_
     cluster.open_account("sg:2:1", 0).await;
     for _ in 0..6 {
         cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
-        let text = cluster.run_text("reconcile --allow-provisional").await;
-        assert!(!text.contains(SUCCESS) || !text.contains("may be open"), "{text}");
+        let text = wait_for_value("the result is not provisional", async || {
+            let text = cluster.run_text("reconcile --allow-provisional").await;
+            text.contains(SUCCESS).then_some(text)
+        })
+        .await;
+        assert!(!text.contains("may be open"), "{text}");
     }
 }
 
