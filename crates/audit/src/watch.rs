@@ -89,13 +89,15 @@ pub async fn watch_once(
         round
     };
     let mut round = run_round(state.clone()).await;
+    let mut uncompared = Vec::new();
     if round.may_have_new_incident()
-        && state.add_incidents(genesis, &cluster.read_incidents().await)
+        && state.add_incidents(genesis, &cluster.read_incidents().await, &mut uncompared)
     {
         round = run_round(state.clone()).await;
     }
+    round.uncompared.extend(uncompared);
     if round.findings.is_empty() && round.alarms.is_empty() {
-        *state = round.next;
+        *state = WatchState { lacks_epochs: false, ..round.next };
     } else {
         for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
             state.commitments[region.index()].clone_from(&round.next.commitments[region.index()]);

@@ -167,7 +167,7 @@ impl Source {
     fn verify_trees(&self, [actual, _]: [TreeHead; 2]) -> Result<()> {
         ensure!(
             self.verified_tree.is_none_or(|expected| expected == actual),
-            "the source has another block at or below height {} than the backup, as after a \
+            "the source has another block at height {} or below than the backup, as after a \
              restore of the region or a rewrite of its chain; {REMEDY}",
             actual.size
         );

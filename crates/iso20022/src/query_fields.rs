@@ -77,6 +77,11 @@ impl QueryFields {
         let Some(reference) = transaction.find_element("OrgnlTxRef")? else {
             return Ok(query_fields);
         };
+        // The header of a query names the bank that asks, and so agrees with each payment that it has
+        // sent. Banks choose a `TxId` independently, so that id alone does not show a relayed payment.
+        let inherits_agents = query_type == QueryType::Return
+            || query_fields.ids.uetr.is_some()
+            || query_fields.transfer_id.is_some();
         let read_side = |account_name, agent_names: [&str; 2], nearest_agent_name| {
             let mut agents = Party::default();
             for name in agent_names {
@@ -86,7 +91,7 @@ impl QueryFields {
                 agents.add_agent(transaction.find_element(nearest_agent_name)?)?;
             }
             let mut inherited_agent = Party::default();
-            if transaction.find_element(nearest_agent_name)?.is_none() {
+            if inherits_agents && transaction.find_element(nearest_agent_name)?.is_none() {
                 inherited_agent.add_agent(header.find_element(
                     match (query_type, nearest_agent_name) {
                         (QueryType::Cancellation, "InstgAgt") => "Assgnr/Agt",

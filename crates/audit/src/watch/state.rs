@@ -29,6 +29,8 @@ pub struct WatchState {
     pub(super) commitments: Vec<Vec<SignedCommitment>>,
     /// For each region, an epoch whose chain has the statements in `commitments`.
     pub(super) epochs: Vec<u32>,
+    /// Whether the file had no `epochs`, so that a statement may be of any epoch.
+    pub(super) lacks_epochs: bool,
     /// The incidents whose lost blocks were removed from `commitments`.
     pub(super) approved: ApprovedIncidents,
     /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
@@ -68,21 +70,26 @@ impl WatchState {
             signed_checkpoints: None,
             commitments,
             epochs: vec![0; genesis.regions().len()],
+            lacks_epochs: false,
             approved: ApprovedIncidents::default(),
             fork: None,
         }
     }
 
     /// Adds the incidents of `approved`, and unpins what they have lost. Returns whether any was new.
+    /// `uncompared` gets each that has unpinned a statement which may be of its own or a later epoch.
     pub(super) fn add_incidents(
         &mut self,
         genesis: &Genesis,
         approved: &ApprovedIncidents,
+        uncompared: &mut Vec<Incident>,
     ) -> bool {
         let known_count = self.approved.incidents.len();
         for incident in &approved.incidents {
             if !self.approved.incidents.contains(incident) {
-                self.remove_lost_pins(genesis, incident);
+                if self.remove_lost_pins(genesis, incident) && self.lacks_epochs {
+                    uncompared.push(incident.clone());
+                }
                 self.approved.incidents.push(incident.clone());
             }
         }
@@ -185,7 +192,7 @@ impl WatchState {
             let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
             return Ok(Self { fork, ..Self::new(genesis) });
         }
-        let mut state = Self::new(genesis);
+        let mut state = Self { lacks_epochs: version < 3, ..Self::new(genesis) };
         for base64 in document.commitments.values().flatten() {
             let commitment = match decode_evidence(base64)? {
                 SignedCommitment::Head(certified) => {

@@ -106,8 +106,8 @@ fn write_report(
     for Incident { region, epoch, base_height, .. } in &report.uncompared {
         writeln!(
             output,
-            "not checked: the pins of {region} above height {base_height} in a compared state, which \
-             precedes its epoch {epoch}"
+            "not checked: the pins of {region} above height {base_height} in a state that may \
+             precede its epoch {epoch}"
         )?;
     }
     if report.are_heads_withheld {

@@ -62,6 +62,22 @@ fn run_bank_watch(servers: &Servers, options: &str) -> Run {
 }
 
 #[test]
+fn pins_of_an_unknown_epoch_are_named_when_an_incident_removes_them() {
+    let readmitted = readmit_sg(execute_salted_rounds(3));
+    let servers = Servers::start(extend_sg(readmitted.clone(), 1));
+    run_bank_watch(&servers, "").expect_success();
+    // Release 0.4 wrote none of these members for a bank.
+    let mut state: Value = read_json(&servers.get_path("bank")).unwrap();
+    state["version"] = json!(2);
+    for name in ["epochs", "incidents", "approvals"] {
+        state.as_object_mut().unwrap().remove(name);
+    }
+    write_json(&servers.get_path("bank"), &state).unwrap();
+    servers.serve_chains(&extend_sg(readmitted, 2));
+    assert_eq!(run_bank_watch(&servers, "").expect_success()["uncompared"][0]["epoch"], 1);
+}
+
+#[test]
 fn bank_names_an_incident_and_detects_the_next_loss() {
     let base = execute_salted_rounds(3);
     let servers = Servers::start(extend_sg(base.clone(), 1));

@@ -151,3 +151,26 @@ fn the_header_of_a_query_does_not_reverse_its_quoted_agents() {
         assert_eq!(format_status(&report.status), "PDNG NARR", "{agents}");
     }
 }
+
+/// Bank 1 has sent a payment with this `TxId`, and asks about one from bank 2.
+#[test]
+fn the_header_of_a_query_by_transaction_id_confirms_no_other_debtor_agent() {
+    let payment = format_payment("EndToEndId=E TxId=T");
+    let (ledger, chain) =
+        (Ledger::new(), create_chain(ProtocolVersion::LATEST, &format_message(&[payment])));
+    for (bic, expected) in [("AAAASGSG", "ACSC"), ("BBBBSGSG", "PDNG NARR")] {
+        let message = format!(
+            "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId>{}</GrpHdr><TxInf><OrgnlTxId>T</OrgnlTxId>\
+             <OrgnlTxRef>{}</OrgnlTxRef></TxInf></FIToFIPmtStsReq>",
+            format_agent("InstgAgt", "AAAASGSG"),
+            format_agent("DbtrAgt", bic)
+        );
+        let Ok(Body::StatusQueries(mut queries)) = parse_message(message.as_bytes()).unwrap().body
+        else {
+            panic!("expected a pacs.028: {message}");
+        };
+        let report =
+            queries.remove(0).create_report(&[&chain.records[0]], ledger.get_query_context());
+        assert_eq!(format_status(&report.status), expected);
+    }
+}
