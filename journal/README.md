@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options that were tried, their figures and the wrong guesses.
 It describes the code at the time of writing. The [manual](../docs/README.md) describes the present.
 
-A new bug gets a paragraph in its subsystem's file. Earlier bugs have numbered notes in [bugs/](bugs/README.md).
+Each bug has a file in [bugs/](bugs/README.md).
 
 ## Ledger and transfers
 

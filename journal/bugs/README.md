@@ -1,7 +1,5 @@
 # Bug notes
 
-A new bug gets a paragraph in [its subsystem's file](../README.md), not a note here.
-
 ## Restores, backups and rollbacks
 
 - [A repeated restore lost settled transfers](bug-001-repeated-restore.md)
@@ -334,3 +332,126 @@ A new bug gets a paragraph in [its subsystem's file](../README.md), not a note h
 - [Bug 99: the documents contradicted each other or the code](bug-099-contradictory-documents.md)
 - [Bug 218: two checks accepted more than they had before](bug-218-weakened-audit-checks.md)
 - [Bug 290: open finds of the last independent tests](bug-290-open-finds-of-the-last-tests.md)
+
+## Bugs of release 0.4.0, and of their fixes
+
+- [An empty mount point counted as the archive](bug-301-archive-in-empty-mount-point.md)
+- [An outage of the archive hid a restore](bug-302-restore-hidden-by-archive-outage.md)
+- [A new destination was called complete](bug-303-incomplete-destination-called-complete.md)
+- [Intact objects were called altered](bug-304-intact-objects-called-altered.md)
+- [Bug 305: returns exceeded their original](bug-305-returns-exceed-original.md)
+- [Bug 306: a return or a cancellation chose one of two payments](bug-306-ambiguous-transaction-id.md)
+- [Bug 307: an account under its old element name was ignored](bug-307-renamed-account-element.md)
+- [Bug 308: one UETR was paid in two connected regions](bug-308-one-uetr-in-two-regions.md)
+- [Bug 309: the ledger did not know the `TxId` of its own statement](bug-309-substitute-transaction-id.md)
+- [Bug 310: flagged resends were paid again](bug-310-missed-duplicate-flags.md)
+- [Bug 311: a file that 0.3 imported after the first import by 0.4 was paid again](bug-311-earlier-release-imports-after-start-marker.md)
+- [Bug 312: a readmission gave a settled transfer's outcome to a hold that was never committed](bug-312-uncommitted-block-in-readmission.md)
+- [Bug 313: a second readmission accepted blocks that the first had given up](bug-313-backup-of-retired-epoch.md)
+- [Bug 314: a recovery accepted the rebuild of a superseded request](bug-314-rebuild-of-superseded-request.md)
+- [Bug 315: the retired chain was recovered after an approval](bug-315-recovery-of-retired-chain.md)
+- [Bug 316: one host's superseded rebuild reversed the last verdict](bug-316-host-with-superseded-rebuild.md)
+- [Bug 317: a majority of a lost member set paid a balance again](bug-317-lost-member-set-paid-again.md)
+- [Bug 318: a cancelled hold was credited after a restore](bug-318-cancelled-hold-credited-after-restore.md)
+- [Bugs 319 and 320: checkpoint numbers got two roots](bug-320-checkpoint-numbers-reused.md)
+- [Bug 321: after a readmission, a labelled import paid its rebuilt rows again](bug-321-rebuilt-rows-paid-again.md)
+- [Bug 322: a second verdict reversed the exceptions of the first](bug-322-second-verdict-reverses-first.md)
+- [Bug 323: a readmission refunded an outage's backlog, and listed none of it](bug-323-unlisted-refunds-of-readmission.md)
+- [Bug 324: a backup was extended with a rewritten chain](bug-324-backup-after-rewrite.md)
+- [Bug 325: a running region was declared lost](bug-325-loss-declared-of-live-region.md)
+- [Bug 326: a recovery's first block had commands in anyone's name](bug-326-recovery-records-commands-in-any-name.md)
+- [Bug 327: details could be replaced by their digest, undetected](bug-327-details-replaced-by-their-digest.md)
+- [Bug 328: four ways around the second approval](bug-328-ways-around-the-second-approval.md)
+- [Bug 329: after a readmission, `--compare` ignored the banks' pins for good](bug-329-compared-pins-ignored-after-readmission.md)
+- [Bug 330: an edited export hid a rollback, with status 0](bug-330-export-hid-a-rollback.md)
+- [Bug 331: one treasury key redirected another bank's payments](bug-331-one-key-redirects-payments.md)
+- [Bug 332: one operator approved a readmission in every region](bug-332-one-operator-approves-in-every-region.md)
+- [Bug 333: the state file that watchers exchange showed another bank's amount](bug-333-watch-state-showed-sums.md)
+- [Bug 334: clients accepted a retired key's receipts for up to a minute](bug-334-receipt-of-retired-key.md)
+- [Bug 335: an edited proof printed lines of its own, or omitted its cancellation](bug-335-edited-proofs.md)
+- [Bug 336: a page of a listing mixed two heights](bug-336-listing-of-two-heights.md)
+- [Bug 337: a readmitted region's remote reads went backward](bug-337-remote-reads-went-backward.md)
+- [Bug 338: the audit accused honest regions](bug-338-audit-accused-an-honest-region.md)
+- [Bug 339: a query denied a settled payment, and an unpaid one was confirmed](bug-339-truncated-search-and-unknown-transaction-id.md)
+- [Bug 340: a rebooted region booked transfers at a slow region's time](bug-340-booked-at-a-slow-regions-time.md)
+- [Bug 341: `iso20022 submit` succeeded for a payment that never arrived](bug-341-exit-status-of-unknown-payment.md)
+- [Bug 342: a dry run reported a paid file as an unpaid one](bug-342-dry-run-of-paid-file.md)
+- [Bug 343: the two banks of a payment got different settlement times](bug-343-two-settlement-times.md)
+- [Bug 344: a camt.053 was invalid, premature, or changed a text](bug-344-wrong-camt053.md)
+- [Bug 345: the Python SDK reported successes as unknown outcomes](bug-345-python-successes-reported-as-unknown.md)
+- [Bug 346: `reconcile` misnamed an outage, and a ledger without holds](bug-346-reconcile-misnames-its-result.md)
+- [Bug 347: an audit from a state root misreported steps, and the audit trail an issuance](bug-347-steps-before-a-start-root.md)
+- [Bug 348: a recovery demanded and recorded a loss that had not happened](bug-348-loss-recorded-without-cause.md)
+- [Bug 349: the console said more than it knew](bug-349-console-misleads.md)
+- [An outage of the archive ended replicas](bug-350-archive-outage-ends-replicas.md)
+- [Bug 351: the refunds of holds with details filled every disk](bug-351-refunds-fill-the-disks.md)
+- [Bug 352: one valid batch deposed a healthy leader](bug-352-large-batch-deposes-the-leader.md)
+- [Large archived blocks could not be read](bug-353-large-archived-blocks-unreadable.md)
+- [Bug 354: a Python client aborted every slow call for a leader that it could not use](bug-354-python-client-aborts-slow-calls.md)
+- [Bug 355: an installing replica kept its region down after a power loss](bug-355-installation-blocked-election.md)
+- [Bug 356: an empty statement took over a minute after a mass expiry](bug-356-statement-after-mass-expiry.md)
+- [The release of an archived hold stopped every feed](bug-357-release-of-archived-hold-stops-feeds.md)
+- [Reads of the archive stalled other requests](bug-358-archive-reads-stall-other-requests.md)
+- [A working destination counted as down](bug-359-destination-wrongly-down.md)
+- [A replacement waited for a second destination](bug-360-replacement-waits-for-second-destination.md)
+- [A full store reset its own alert](bug-361-full-store-resets-alert.md)
+- [S3 error codes were ignored](bug-362-s3-error-codes-ignored.md)
+- [Bug 363: an upgraded ledger withheld new payments](bug-363-outage-stopped-local-payments.md)
+- [Bug 364: only the first address of a DNS name was dialled](bug-364-first-address-of-a-name.md)
+- [Bug 365: a replica exited after read errors, and aborted on a large setting](bug-365-read-errors-and-large-settings.md)
+- [Bug 366: replacing replicas one at a time in an outage removed the last mirror](bug-366-replacement-before-the-copy.md)
+- [Bug 367: two backups failed only after the irreversible approval](bug-367-refusal-after-approval.md)
+- [Bug 368: a region could not return after a key rotation that its backup lacked](bug-368-key-rotation-after-backup.md)
+- [Bug 369: a restored region needed a replica that it had removed](bug-369-restore-after-member-change-in-outage.md)
+- [Bug 370: `audit export --from-state` failed while a minority hung](bug-370-state-export-waited-for-a-minority.md)
+- [Bug 374: holds expired late behind a large backlog, or behind unordered deadlines](bug-374-late-expiry.md)
+- [Bug 376: a resent account opening got 429](bug-376-resent-account-opening.md)
+- [Bug 376: an oversized payment's `FF01` used up its id](bug-376-size-rejection-used-its-id.md)
+- [Bug 377: zeros in a receipts file hid every later receipt](bug-377-zeros-in-receipts-file.md)
+- [Bug 378: one bank's largest batches took a whole narrow link](bug-378-one-bank-takes-a-narrow-link.md)
+- [Bug 379: a batch that cancelled one id 8,192 times recorded 34 MB](bug-379-repeated-id-in-a-cancellation-batch.md)
+- [Bug 380: a refused certificate looked like an outage](bug-380-refused-certificate.md)
+- [Bug 381: messages named the wrong replica, bank or regions](bug-381-messages-name-the-wrong-party.md)
+- [Bug 382: the documents contradicted each other](bug-382-contradicting-documents.md)
+- [Bug 400: `readmit` judged deadlines by the client's clock](bug-400-client-clock-in-rebuild.md)
+- [Bug 401: a recovery took a lost member set for a kept one](bug-401-unexecuted-member-set.md)
+- [Bug 402: old hosts acknowledged writes after an approval](bug-402-old-hosts-after-approval.md)
+- [Bug 403: `backup create` lacked what was acknowledged before it started](bug-403-backup-lacks-acknowledged-blocks.md)
+- [Bug 404: a verdict that agreed with the backup made the readmission refuse it](bug-404-verdict-that-agrees-with-backup.md)
+- [Bug 405: a rebuild gave holds from before version 3 another time](bug-405-rebuilt-holds-of-version-2.md)
+- [Bug 410: one host of a forgotten epoch stopped the running region](bug-410-epochs-ordered-by-client-clock.md)
+- [Bug 411: after a time reset, a restore credited a cancelled hold, and an outage refunded new ones](bug-411-time-reset-defeats-lost-cancellations.md)
+- [Bug 412: a recovery said that intact replicas of 0.4.0 lacked their rebuild](bug-412-recovery-denies-rebuild-of-0-4-replica.md)
+- [Bug 413 (open): a stopped channel lets a verdict pay a hold whose cancellation a restore has lost](bug-413-declared-loss-defeats-lost-cancellations.md)
+- [Bug 414 (open): a skip is too short if the last surviving checkpoint is in the future](bug-414-skip-from-a-future-checkpoint.md)
+- [An outage of the archive could fail a start](bug-420-archive-outage-fails-start.md)
+- [Any failed upload was repeated without its condition](bug-421-unconditional-upload-after-any-error.md)
+- [A rebuild executed the history that a restore gave up](bug-422-rebuild-reads-abandoned-history.md)
+- [A slow first destination made archived reads hang](bug-423-slow-destination-hangs-reads.md)
+- [After a restart, the release of an archived hold stopped every feed again](bug-424-release-of-archived-holds-after-restart.md)
+- [A replica takes an empty mount point for a new store (open)](bug-425-first-contact-with-mount-point.md)
+- [Feeds of local blocks can need the archive after a start (open)](bug-426-feeds-need-archive-after-restart.md)
+- [Bug 430: a pacs.004 paid another bank than its `RtrChain` named](bug-430-return-chain-ignored.md)
+- [Bug 431: a query with one unknown id denied a settled payment](bug-431-unknown-second-id.md)
+- [Bug 432: a resend in a later schema version was `AM05`](bug-432-restructured-resend.md)
+- [Bug 433: a query or a return ignored the agents in its group header](bug-433-group-agents-in-queries.md)
+- [Bug 434: a return by another route lacked its original's UETR](bug-434-uetr-of-return.md)
+- [Bug 435: a return was rejected after the refund that made room for it](bug-435-return-rejected-after-refund.md)
+- [Bug 436: three fixes of the ISO 20022 gateway caused new bugs](bug-436-regressions-of-the-iso-20022-fixes.md)
+- [Bug 437: a version 1 payment was paid again by a resend with its `TxId`](bug-437-version-1-payment-resent-with-other-content.md)
+- [Bug 438: one UETR was paid in two regions after a change of leader](bug-438-one-uetr-after-a-change-of-leader.md)
+- [Bug 439: rows that an earlier release added to a label were paid again](bug-439-rows-added-by-an-earlier-release.md)
+- [Bug 440: padded texts made a payment `FF01`](bug-440-padding-exceeded-the-details-limit.md)
+- [Bug 441: below version 4, a resend without its UETR was paid in a second region](bug-441-resend-without-uetr-before-version-4.md)
+- [Bug 455: a paid file was paid again in another Unicode form](bug-455-import-in-other-unicode-form.md)
+- [Bug 456: a verdict's refund of a refused hold failed the audit, and had no valid proof](bug-456-verdict-refund-fails-audit.md)
+- [Bug 457: a restore refunded an outage's backlog, and listed none of it](bug-457-unlisted-refunds-of-a-restore.md)
+- [Bug 465: `verify-receipt` stopped at a batch whose items had all failed](bug-465-batch-without-a-result-stopped-the-check.md)
+- [Bug 466: `verify-proof` did not say that details were missing](bug-466-proof-without-details.md)
+- [Bug 467: control characters reached the auditor's CSV](bug-467-controls-in-the-audit-csv.md)
+- [Bug 468: a watcher trusted the incidents in its state file](bug-468-watcher-trusted-its-incidents.md)
+- [Bug 469: `audit export` named only the first unreachable region](bug-469-export-named-one-region.md)
+- [Bug 470: a bank's upgraded watcher dropped its pins silently](bug-470-upgraded-watcher-dropped-its-pins.md)
+- [Bug 475: flow reports called a period final wrongly after a time reset](bug-475-flows-after-time-reset.md)
+- [Bug 476: a statement cursor of lost blocks was accepted](bug-476-statement-cursor-after-restore.md)
+- [Bug 477: `original_time` is early while the destination's time is paused (open)](bug-477-original-time-during-a-pause.md)
