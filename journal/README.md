@@ -19,6 +19,7 @@ Each bug has a file in [bugs/](bugs/README.md).
 - [Mirrors](mirrors.md)
 - [Serving proofs without the WAN](proof-serving.md)
 - [Evidence, watching and replay](audit.md)
+- [What a watcher's state file says, and to whom](watch-state.md)
 - [Fork detection](fork-detection.md)
 
 ## Consensus and failover
@@ -40,6 +41,8 @@ Each bug has a file in [bugs/](bugs/README.md).
 - [Backup and restore](backup.md)
 - [Readmission of a restored region](readmission.md)
 - [Checking a readmission](readmission-checks.md)
+- [A log is proven before it is used](log-proof.md)
+- [What a region must not assume after a loss](lost-knowledge.md)
 - [Verified snapshots](verified-snapshots.md)
 
 ## Storage
