@@ -23,6 +23,26 @@ struct Selection {
     candidates: Vec<ReturnCursor>,
 }
 
+impl Selection {
+    /// Takes at most `remaining_count` of `cursors`. If it omits one, a pending status says so.
+    fn new(
+        mut original: std::result::Result<TransferRecord, PaymentStatus>,
+        mut cursors: impl Iterator<Item = ReturnCursor>,
+        remaining_count: &mut usize,
+    ) -> Self {
+        let candidates = Vec::from_iter(cursors.by_ref().take(*remaining_count));
+        *remaining_count -= candidates.len();
+        if let (Err(PaymentStatus::Unknown(reason)), Some(_)) = (&mut original, cursors.next()) {
+            reason.detail = format!(
+                "this return may already be recorded: the search stopped at the limit of \
+                 {MAX_CANDIDATE_COUNT} payments per message; split the message, or give OrgnlUETR \
+                 or OrgnlClrSysRef"
+            );
+        }
+        Self { original, candidates }
+    }
+}
+
 pub(super) async fn return_payments<B: Backend>(
     service: &Service<B>,
     credential: CredentialId,
@@ -57,9 +77,7 @@ pub(super) async fn return_payments<B: Backend>(
             let original = item.select_original(records.clone(), bank, context).cloned();
             records.retain(|it| original.is_err() && it.transfer.credit_account.bank() == bank);
             let cursors = records.into_iter().filter_map(|it| ReturnCursor::new(it.clone()));
-            let candidates = Vec::from_iter(cursors.take(remaining_count));
-            remaining_count -= candidates.len();
-            Selection { original, candidates }
+            Selection::new(original, cursors, &mut remaining_count)
         };
         let selections = Vec::from_iter(returns.iter_mut().map(select_original));
         Ok((returns, selections))
@@ -116,4 +134,46 @@ async fn select_originals_of_resends<B: Backend>(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_iso20022::{ReasonCode, StatusReason};
+    use zledger_types::service::Status;
+    use zledger_types::{AccountId, Amount, Position, RegionId, Transfer, TransferId};
+
+    use super::*;
+
+    fn create_cursor() -> ReturnCursor {
+        let create_account = |bank| AccountId::new(RegionId(0), BankId(bank), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([1; 16]),
+            debit_account: create_account(1),
+            credit_account: create_account(2),
+            amount: Amount::new(100).unwrap(),
+            currency: "EUR".parse().unwrap(),
+            reference: None,
+            deadline_ms: None,
+        };
+        let (status, position) = (Status::Settled, Position { height: 1, index: 0 });
+        ReturnCursor::new(TransferRecord { time_ms: 0, transfer, status, position }).unwrap()
+    }
+
+    #[test]
+    fn return_with_unsearched_candidates_reports_that_it_may_be_recorded() {
+        let mut remaining_count = 3;
+        for (cursor_count, expected_count, is_truncated) in
+            [(2, 2, false), (2, 1, true), (2, 0, true), (0, 0, false)]
+        {
+            let reason = StatusReason { code: ReasonCode::Narrative, detail: "ambiguous".into() };
+            let cursors = (0..cursor_count).map(|_| create_cursor());
+            let selection =
+                Selection::new(Err(PaymentStatus::Unknown(reason)), cursors, &mut remaining_count);
+            assert_eq!(selection.candidates.len(), expected_count);
+            let Err(PaymentStatus::Unknown(reason)) = selection.original else {
+                panic!("the status is not pending");
+            };
+            assert_eq!(reason.detail.contains("may already be recorded"), is_truncated, "{reason}");
+        }
+    }
 }
