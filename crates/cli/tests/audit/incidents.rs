@@ -174,3 +174,19 @@ fn state_file_has_no_sums_and_works_with_or_without_its_private_part() {
     fs::remove_file(servers.get_path("state.private")).unwrap();
     assert_eq!(run_auditor_watch(&servers, "").expect_success(), expected);
 }
+
+/// Known issue 471.
+#[test]
+#[should_panic(expected = "an approved readmission was reported as a fork")]
+fn readmission_is_no_fork_while_an_approver_is_unreachable() {
+    let base = execute_salted_rounds(3);
+    let servers = Servers::start(extend_sg(base.clone(), 1));
+    run_auditor_watch(&servers, "").expect_success();
+    servers.serve_chains(&extend_sg(readmit_sg(base), 1));
+    servers.edit_region(RegionId(2), |it| (it.has_quorum, it.serves_head) = (false, false));
+    let run = run_auditor_watch(&servers, "");
+    servers.edit_region(RegionId(2), |it| (it.has_quorum, it.serves_head) = (true, true));
+    assert_eq!(run_auditor_watch(&servers, "").expect_success()["incidents"][0]["epoch"], 1);
+    let is_accused = run.stderr.contains("fork in region sg");
+    assert!(!is_accused, "an approved readmission was reported as a fork: {run:?}");
+}

@@ -36,6 +36,8 @@ pub struct Served {
     pub alarms: Vec<Arc<Alarm>>,
     /// Without a quorum, a replica signs no statement.
     pub has_quorum: bool,
+    /// Whether the replica answers the read of its certified head.
+    pub serves_head: bool,
     /// Whether the replica refuses reads of the member sets, as it does once it is removed.
     pub refuses_member_sets: bool,
     /// Every proof is cut to this many hashes.
@@ -57,6 +59,7 @@ impl Served {
             chain,
             alarms: Vec::new(),
             has_quorum: true,
+            serves_head: true,
             refuses_member_sets: false,
             max_proof_length,
             max_page_start,
@@ -352,7 +355,10 @@ impl Backend for ChainBackend {
     }
 
     async fn read_certified_head(&self) -> Answer<Arc<CertifiedHead>> {
-        Ok(self.lock_served().chain.head.clone().unwrap())
+        let Served { ref chain, serves_head: true, .. } = *self.lock_served() else {
+            return refuse_request();
+        };
+        Ok(chain.head.clone().unwrap())
     }
 
     async fn sign_statement(&self, nonce: Hash) -> Answer<SignedTreeHead> {

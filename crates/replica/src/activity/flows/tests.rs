@@ -405,6 +405,26 @@ fn future_dated_holds_count_at_the_reset_before_the_channel_has_another_hold() {
     }
 }
 
+/// Known issue 473. The destination gets no head of the source after the reset, as in an outage.
+#[test]
+#[should_panic(expected = "the rows of a final period changed")]
+fn period_that_a_destination_reports_as_final_during_a_time_reset_keeps_its_rows() {
+    let mut model = Model::new(ProtocolVersion::LATEST);
+    let set_both_times = |model: &mut Model, epoch, unix_ms| {
+        model.set_time(epoch, unix_ms);
+        model.destination.execute(Block { time_ms: model.time.pack(), ..Block::default() });
+    };
+    set_both_times(&mut model, 0, 3_600_000);
+    model.destination.receive(&mut model.source, Stream::Holds, usize::MAX);
+    set_both_times(&mut model, 1, 100_000);
+    let period = HoldPeriod { from_s: None, to_s: Some(700) };
+    let was_final = model.destination.read_report(period).incoming[0].is_final;
+    (0..10).for_each(|_| model.send_block(Vec::new()));
+    let [_, (_, hold_count)] = model.summarize_sides(700);
+    assert!(hold_count > 0);
+    assert!(!was_final, "the rows of a final period changed");
+}
+
 /// Known issue 477. The destination's time stays at 0, as while it is paused.
 #[test]
 #[should_panic(expected = "original_time is not the time of the hold")]
