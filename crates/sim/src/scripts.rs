@@ -12,6 +12,7 @@ mod partial_activation;
 mod restored_vote;
 mod second_recovery;
 mod slow_disks;
+mod unsynced_base;
 
 use zledger_consensus::{DiskOrigin, RecoveryState};
 use zledger_types::{ProtocolVersion, RegionId};

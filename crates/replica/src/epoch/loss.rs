@@ -10,8 +10,9 @@ use super::LOSSLESS_TEXT;
 use crate::context::Context;
 use crate::history::decode_block;
 
-/// Returns the last loss whose base is at least `min_height`. The replica must have executed the
-/// base of its epoch. No archived block is read: an epoch that starts among those counts as a loss.
+/// Returns the last loss whose base is at least `min_height`. The base of the replica's epoch must
+/// be executed and durable. No archived block is read: an epoch that starts among those counts as
+/// a loss.
 pub(crate) fn find_last_loss(context: &Context, min_height: u64) -> io::Result<Option<BlockLoss>> {
     let Some(record) = context.health.get_epoch_record() else { return Ok(None) };
     let (log, mut base_height) = (&context.history.log, record.start.base.index);

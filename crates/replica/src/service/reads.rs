@@ -95,8 +95,13 @@ impl<P: Ports> Service<P> {
     /// that has is above all that the lost blocks had.
     fn is_before_loss(&self, number: u64) -> Result<bool, ServiceError> {
         let context = &self.context;
-        if context.health.get_epoch_record().is_none() {
-            return Ok(false);
+        let Some(record) = context.health.get_epoch_record() else { return Ok(false) };
+        // An executed block may not be in the stored log yet, which can still have a replaced entry.
+        let base_height = record.start.base.index;
+        if context.get_stored_height() < base_height {
+            return Err(ServiceError::Unavailable(format!(
+                "block {base_height}, the base of the epoch, is not yet on this disk"
+            )));
         }
         self.read_history(1, |_| {
             let height =
