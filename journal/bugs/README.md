@@ -424,6 +424,7 @@
 - [Bug 412: a recovery said that intact replicas of 0.4.0 lacked their rebuild](bug-412-recovery-denies-rebuild-of-0-4-replica.md)
 - [Bug 413 (open): a stopped channel lets a verdict pay a hold whose cancellation a restore has lost](bug-413-declared-loss-defeats-lost-cancellations.md)
 - [Bug 414 (open): a skip is too short if the last surviving checkpoint is in the future](bug-414-skip-from-a-future-checkpoint.md)
+- [Bug 415: a remote read just after a recovery reported a storage error](bug-415-remote-read-before-the-base-was-durable.md)
 - [An outage of the archive could fail a start](bug-420-archive-outage-fails-start.md)
 - [Any failed upload was repeated without its condition](bug-421-unconditional-upload-after-any-error.md)
 - [A rebuild executed the history that a restore gave up](bug-422-rebuild-reads-abandoned-history.md)
@@ -452,6 +453,9 @@
 - [Bug 468: a watcher trusted the incidents in its state file](bug-468-watcher-trusted-its-incidents.md)
 - [Bug 469: `audit export` named only the first unreachable region](bug-469-export-named-one-region.md)
 - [Bug 470: a bank's upgraded watcher dropped its pins silently](bug-470-upgraded-watcher-dropped-its-pins.md)
+- [Bug 471: `audit watch` reports a readmission as a fork while an approver is unreachable (open)](bug-471-readmission-with-an-unreachable-approver.md)
+- [Bug 472: the resend of a large pacs.004 said that settled returns were not recorded](bug-472-truncated-search-for-a-resent-return.md)
+- [Bug 473: a destination calls an unended period final until it learns of the source's time reset (open)](bug-473-final-period-before-a-reset-is-known.md)
 - [Bug 475: flow reports called a period final wrongly after a time reset](bug-475-flows-after-time-reset.md)
 - [Bug 476: a statement cursor of lost blocks was accepted](bug-476-statement-cursor-after-restore.md)
 - [Bug 477: `original_time` is early while the destination's time is paused (open)](bug-477-original-time-during-a-pause.md)
